@@ -40,7 +40,8 @@ class Request(http.server.BaseHTTPRequestHandler):
             time.sleep(len(part) / self.server.bytes_a_second)
         status, headers, body = self.server.meddle(self) or self.server.answer(self)
         self.send_response(status)
-        for name, value in (headers | {"Content-Length": len(body)}).items():
+        has_length = self.command != "HEAD" or self.server.heads_have_lengths
+        for name, value in (headers | {"Content-Length": len(body)} if has_length else headers).items():
             self.send_header(name, str(value))
         self.end_headers()
         self.wfile.write(b"" if self.command == "HEAD" else body)
@@ -52,6 +53,7 @@ class Bucket(http.server.ThreadingHTTPServer):
     """As much of S3 as Seamline uses, with conditions, multipart uploads and paged listings. `meddle` may answer first."""
 
     request_queue_size, page, bytes_a_second = 256, 1000, 1e12
+    heads_have_lengths = True
 
     def __init__(self, home: Path) -> None:
         super().__init__(("127.0.0.1", 0), Request)
@@ -165,3 +167,14 @@ class Bucket(http.server.ThreadingHTTPServer):
 
         self.meddle = meddle
         return met
+
+
+def as_minio(request: Request) -> None:
+    """For `meddle`: ignores the conditions of copies and deletions."""
+    if request.command == "DELETE" or request.source:
+        del request.headers["If-Match"], request.headers["If-None-Match"]
+
+
+def as_seaweedfs(request: Request) -> Answer | None:
+    """For `meddle`: calls the copy of an absent object a bad request."""
+    return error(400, "InvalidArgument") if request.source and request.source not in request.server.objects else None

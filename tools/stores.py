@@ -78,7 +78,7 @@ class S3:
 def s3(bucket, heeds_conditions=True):
     """moto's server. It ignores the conditions of a copy, and some of an upload's last request, so they are checked here as S3 checks them.
 
-    `heeds_conditions` may also be False, or "of puts" for a server that ignores those of copies, deletions and uploads."""
+    `heeds_conditions` may also be False, "of puts and uploads" for a server that ignores those of copies and deletions as MinIO does, or "of puts"."""
     moto = create_backend_app("s3")
     generations = collections.Counter()
 
@@ -116,7 +116,8 @@ def s3(bucket, heeds_conditions=True):
         if source := request.get("HTTP_X_GOOG_COPY_SOURCE"):
             request["HTTP_X_AMZ_COPY_SOURCE"] = source
         is_a_put = request["REQUEST_METHOD"] == "PUT" and "HTTP_X_AMZ_COPY_SOURCE" not in request
-        if not heeds_conditions or heeds_conditions == "of puts" and not is_a_put:
+        is_heeded = {"of puts": is_a_put, "of puts and uploads": is_a_put or request["REQUEST_METHOD"] == "POST"}
+        if not is_heeded.get(heeds_conditions, heeds_conditions):
             request.pop("HTTP_IF_MATCH", None), request.pop("HTTP_IF_NONE_MATCH", None)
         elif ("HTTP_X_AMZ_COPY_SOURCE" in request or request["REQUEST_METHOD"] == "POST" and "HTTP_IF_MATCH" in request) and not may_replace(request):
             return refuse(respond, "412 Precondition Failed", "PreconditionFailed")

@@ -149,7 +149,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [G1. Jobs that waited for disk kept the leader busy](G1-jobs-that-wait-for-disk.md)
 - [G4: a name taken for the start of an id](G4-a-name-taken-for-the-start-of-an-id.md)
 - [G7: a repeated submission shares its job again](G7-a-repeat-that-shares-again.md)
+- [A name that was once a user's gave a right to another's map](G8-a-name-that-was-once-ones-own.md)
 - [G9: a withdrawal from nobody](G9-a-withdrawal-from-nobody.md)
+- [An empty window panicked on every node](G10-an-empty-window.md)
 - [G11. Watchers of an ended job filled a node](G11-a-crowd-of-watchers.md)
 - [H2, R3. A disk that hangs was never taken for failed](H2-a-disk-that-hangs.md)
 - [H3. A job failed because the holders of its upload were down while it published](H3-an-upload-out-of-reach.md)
@@ -412,12 +414,34 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [The user's own etcd was never converted if every disk was new](O8-an-etcd-that-nobody-converted.md)
 - [Nodes kept a token that a restored etcd never answered](O10-a-token-from-before-a-restore.md)
 - [A node led while etcd's keys were being restored](O11-a-leader-in-the-middle-of-a-restore.md)
+- [A HEAD without a length](P1-a-head-without-a-length.md)
+- [A restored correction was deleted](P2-a-restored-correction.md)
+- [A new Zarr in a store had the old one's mask](P3-a-stored-zarrs-mask.md)
+- [An open reader of a Zarr in a store got nodata](P4-an-open-reader-got-nodata.md)
+- [A restore made a private map public](P5-a-restore-made-a-map-public.md)
+- [A restored Zarr had emptied chunks](P6-emptied-chunks-in-a-restored-zarr.md)
+- [A killed writer left one Zarr's labels under another's names](P7-labels-under-other-names.md)
+- [A copy of nothing stopped all writers on SeaweedFS](P8-a-copy-of-nothing.md)
+- [The pieces of a renamed index were listed for removal](P9-pieces-of-a-renamed-index.md)
+- [An error was taken for an empty listing](P10-an-error-for-a-listing.md)
+- [A mask beside a piece was deleted](P11-a-mask-beside-a-piece.md)
+- [An edit after a killed writer's commit lost its pieces](P12-an-edit-after-the-commit.md)
+- [A HEAD or a DELETE did not wait for new keys](P13-expired-keys-at-a-head.md)
+- [A slow request was never repeated](P14-a-slow-request.md)
+- [A map with large overviews could not be restored](P15-large-overviews.md)
+- [A colleague's sidecar stopped all writers](P16-a-colleagues-sidecar.md)
+- [Azure could not delete safely](P17-deleting-in-azure.md)
+- [A connection string with a signature was refused](P18-a-signature-without-an-account.md)
+- [A Zarr that xarray had saved again was "on another grid"](P19-a-zarr-saved-again.md)
 - [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
 - [A recovery went on past a survivor that it could not read](Q21-a-survivor-that-could-not-be-read.md)
 - [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
 - [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)
 - [Q25. A lost result was not made again from the same bytes](Q25-the-same-bytes-under-a-new-time.md)
+- [A file that took OUT's name at the last moment was lost](Q38-a-file-that-takes-the-name.md)
+- [A killed writer left a new confidence beside the old map](Q39-a-map-and-its-confidence.md)
+- [Two hurried runs deleted the last converged map](Q41-the-last-converged-map.md)
 - [Open: `predict` keeps another network's windows under the same version](Q42-another-network-under-one-version.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
@@ -540,6 +564,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
 - [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
+- [An output with `SlowDown` in its name hung](an-output-named-slowdown.md)
 - [Centres that began at the transform's corner were taken for corners](corners-or-centres.md)
 - [Evidence of two samples was read as one](evidence-of-two-samples.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)

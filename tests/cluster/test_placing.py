@@ -78,7 +78,9 @@ def test_placed_chunks_are_not_copied_go_with_a_cancel_and_outlast_their_publish
         cluster.start(*publishers)
         cluster.ask("watch", job)
         assert classes_in_a_copy("second") == {1}
-        assert sum(key.startswith("map.zarr/labels/") and verb == "PUT" for key, verb in requests) < CHUNKS // 2
+        tombstones = {key for key, (content, _) in bucket.objects.copy().items() if b"has replaced this" in content}
+        written = [key for key, verb in requests if key.startswith("map.zarr/labels/") and verb == "PUT"]
+        assert len(tombstones) == CHUNKS and sum(key not in tombstones for key in written) < CHUNKS // 2
 
 
 def test_a_store_that_cannot_delete_safely_takes_one_version_after_another(real_s3, monkeypatch, tmp_path):

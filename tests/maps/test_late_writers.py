@@ -44,7 +44,7 @@ def started(command, **options):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-@pytest.mark.parametrize("out, heeds_conditions", [("map.tif", True), ("map.vrt", True), ("map.zarr", True), ("map.tif", "of puts"), ("map.zarr", "of puts")])
+@pytest.mark.parametrize("out, heeds_conditions", [("map.tif", True), ("map.vrt", True), ("map.zarr", True), ("map.tif", "of puts and uploads"), ("map.zarr", "of puts and uploads")])
 def test_no_late_request_to_a_store_harms_a_later_map(labels, tmp_path, out, heeds_conditions):
     with stores.s3(uuid.uuid4().hex, heeds_conditions) as s3:
         url = f"{s3.url}/{out}"

@@ -72,7 +72,7 @@ def test_a_late_deletion_leaves_the_later_zarr_alone(change, tmp_path):
     """F9. In a store without conditional deletions. It is fair to refuse such a change there."""
     model = rasters.write(tmp_path / "a.tif", SCORES)
     moved = rasters.write(tmp_path / "b.tif", OTHER, transform=TRANSFORM @ Affine.translation(7, 0))
-    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts") as s3:
+    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts and uploads") as s3:
         url = f"{s3.url}/map.zarr"
         succeed("label", model, *LOGITS, "-o", url, env=s3.env())
         late = writes_of(s3, *(("label", moved) if change == "grid" else ("marginals", model)), *LOGITS, "-o", url)
@@ -222,9 +222,9 @@ def assert_no_late_requests_harm(store, out, first, labels, tmp_path):
 
 @pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
-def test_late_requests_do_no_harm_in_a_store_that_heeds_only_the_conditions_of_puts(out, first, labels, tmp_path):
+def test_late_requests_do_no_harm_in_a_store_that_heeds_only_the_conditions_of_puts_and_uploads(out, first, labels, tmp_path):
     """F27. All of a writer's requests arrive again, in their order."""
-    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts") as s3:
+    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts and uploads") as s3:
         assert_no_late_requests_harm(s3, out, first, labels, tmp_path)
         assert not [it for it in s3.client.list_multipart_uploads(Bucket=s3.bucket).get("Uploads", []) if has_parts(s3, it)]
 
@@ -284,7 +284,7 @@ def test_a_store_that_ignores_conditions_takes_only_new_names(out, labels, tmp_p
 
 def test_no_mask_is_deleted_in_a_store_where_that_could_come_late(tmp_path):
     """F36."""
-    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts") as s3:
+    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts and uploads") as s3:
         for out in ("map.tif", "map.vrt"):
             succeed("label", FIRST, "-o", f"{s3.url}/{out}", env=s3.env())
             s3.client.put_object(Bucket=s3.bucket, Key=f"{out}.msk", Body=b"painted by hand")

@@ -161,9 +161,11 @@ def test_a_far_mosaic_cannot_name_a_file_of_this_machine(files, tmp_path):
         assert "not a URL" in rasters.refusal("label", f"http://127.0.0.1:{port}/a.vrt", *LOGITS, "--dry-run")
 
 
-def test_a_zarr_outlives_a_rewrite_that_fails_and_leaves_nothing_after_one_that_works(s3, tmp_path):
+def test_a_zarr_outlives_a_rewrite_that_fails_and_leaves_only_tombstones_after_one_that_works(s3, tmp_path):
     out, copies = f"{s3.url}/b.zarr", (tmp_path / str(i) for i in itertools.count())
     there = lambda: xarray.open_zarr(s3.download(next(copies)) / "b.zarr", chunks=None)
+    is_tombstone = lambda key: b"has replaced this chunk" in s3.client.get_object(Bucket=s3.bucket, Key=key)["Body"].read()
+    live = lambda start: [key for key in s3.keys() if key.startswith(start) and not is_tombstone(key)]
     last_chunk = lambda method, path: "deny" if method == "PUT" and path.endswith(("labels/0.4", "labels/0/4")) else None
     width, wider = 2100, rasters.write(tmp_path / "wider.tif", rasters.speckled(1, 9, 2600)[1])
     for seed in (1, 2, 3, 4):
@@ -176,9 +178,10 @@ def test_a_zarr_outlives_a_rewrite_that_fails_and_leaves_nothing_after_one_that_
         labels = jobs.label(model, *LOGITS).labels
         assert (there().labels == labels).all() and there().labels.rio.transform().almost_equals(rasters.TRANSFORM)
         assert (rasters.read(f'ZARR:"{s3.download(next(copies))}/b.zarr":/labels') == labels).all()
-        assert sum(key.startswith("b.zarr/labels/0") for key in s3.keys()) == width // 512 + 1
+        assert len(live("b.zarr/labels/0")) == width // 512 + 1
+        assert sum(key.startswith("b.zarr/labels/0") for key in s3.keys()) == (width // 512 + 1) * min(seed, 2)
     rasters.run("marginals", model, *LOGITS, "--max-rounds", 1, "-o", out, env=s3.env())
-    assert list(there()) == ["marginals"] and not any(key.startswith("b.zarr/labels") for key in s3.keys())
+    assert list(there()) == ["marginals"] and not live("b.zarr/labels")
 
 
 def test_keys_from_a_profile(files, s3, tmp_path):

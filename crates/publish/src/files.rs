@@ -14,18 +14,35 @@ pub const AUXILIARY: &str = ".aux.xml";
 /// GDAL would show these beside a new map, though they were made for the old one.
 pub(crate) const SIDECARS: [&str; 5] = [AUXILIARY, ".ovr", ".OVR", ".msk", ".MSK"];
 
+/// The only chunks of a Zarr's coordinates.
+pub(crate) const COORDINATES: [&str; 3] = ["/x/0", "/y/0", "/spatial_ref/0"];
+
 /// Small files that say how a map is read, by their suffixes: a sidecar, or a Zarr's JSON and coordinates.
 pub type Metadata = BTreeMap<String, Bytes>;
 
 /// Files as they were found. On a disk a tag is a hash of the content, since a tool can put any time back.
 pub(crate) type Files = BTreeMap<String, Tagged>;
 
+/// Whether a stored name is one of a map's files, and leads nowhere else.
+pub(crate) fn is_suffix(name: &str) -> bool {
+    (name.is_empty() || SIDECARS.contains(&name) || name.starts_with('/')) && is_inside(name)
+}
+
+pub(crate) fn is_inside(path: &str) -> bool {
+    path.split('/').all(|part| part != "..")
+}
+
 /// Whether a file is one that a viewer, a desktop or NFS leaves, which is no edit of the map.
 pub(crate) fn is_incidental(suffix: &str) -> bool {
     let name = last_name(suffix);
-    SIDECARS.iter().any(|ending| name.ends_with(ending))
+    is_sidecar(name)
         || [".DS_Store", "Thumbs.db"].contains(&name)
         || [seamline_io::TEMPORARY_PREFIX, ".nfs", "._"].iter().any(|start| name.starts_with(start))
+}
+
+/// Whether a file is a sidecar of the map, or of any file in it.
+pub(crate) fn is_sidecar(suffix: &str) -> bool {
+    SIDECARS.iter().any(|ending| suffix.ends_with(ending))
 }
 
 /// Whether a file is some of a Zarr's JSON.

@@ -20,8 +20,10 @@
 //! | `layout`, `files` | Where everything lies, and how a map's files are named and recognised |
 //! | `storage`, `disk`, `objects` | What the two kinds of storage do in their own ways, above all the install |
 //! | `log` | Reading and appending records |
-//! | `upkeep` | Finishing an install, and deleting what has expired |
-//! | `draft` | One writer's way from its claim to its commit |
+//! | `upkeep` | Finishing an install |
+//! | `removal`, `indexes` | Deleting what has expired, unless it was edited or some `.vrt` shows it |
+//! | `draft` | One writer's way from its claim to its commit, and whose files it may replace |
+//! | `intent` | Committing for a writer that was killed between two of its outputs |
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
 //! | `versions` | Listing the versions, and bringing one back |
@@ -33,11 +35,14 @@
 mod disk;
 mod draft;
 mod files;
+mod indexes;
+mod intent;
 mod layout;
 mod log;
 mod objects;
 mod parent;
 mod placing;
+mod removal;
 mod state;
 mod storage;
 #[cfg(test)]
@@ -45,7 +50,7 @@ mod tests;
 mod upkeep;
 mod versions;
 
-pub use draft::{Contents, Draft, Occupant, Part, Published, Rights, Terms, Writer};
+pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;

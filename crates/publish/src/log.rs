@@ -18,7 +18,7 @@ use crate::storage::{FreeNames, Plan, Storage, both, each};
 use crate::{files, random};
 
 /// Raise it if an earlier release would misread a record.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The log of one output, as it was when it was read.
 #[derive(Clone)]
@@ -39,6 +39,9 @@ pub struct Claim {
     /// Where its chunks may be [placed](crate::placing).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) free_names: Option<FreeNames>,
+    /// Whoever can read an [intent](crate::intent) acts with the storage's own rights, and needs no secret.
+    #[serde(skip)]
+    pub(crate) is_from_an_intent: bool,
 }
 
 /// What has become of a claim.
@@ -78,6 +81,10 @@ pub(crate) struct Record {
 impl Claim {
     pub(crate) fn key(&self) -> String {
         files::short(blake3::hash(self.secret.as_bytes()))
+    }
+
+    fn has_key(&self, key: &str) -> bool {
+        if self.is_from_an_intent { self.draft.has_key(key) } else { key == self.key() }
     }
 }
 
@@ -195,7 +202,7 @@ impl Log {
 
     fn parse(&self, number: u64, bytes: &[u8]) -> io::Result<Record> {
         let record = serde_json::from_slice(bytes).ok().filter(|it: &Record| it.is_sound(number));
-        record.ok_or_else(|| {
+        record.map(Record::upgraded).ok_or_else(|| {
             let (record, folder) = (self.layout.record(number), self.layout.records().parent());
             let fix = format!("move {folder} away, with the versions that it keeps, to begin a new log");
             io::Error::new(ErrorKind::InvalidData, format!("{record} is damaged, or of a later release; {fix}"))
@@ -238,7 +245,7 @@ impl Log {
         let own = claim.draft.claim;
         let mut standing = Standing::Unseen;
         let tail = self.follow(own.number, |Record { state, event, .. }| {
-            if state.at == own && matches!(event, Event::Claim { key, .. } if *key == claim.key()) {
+            if state.at == own && matches!(event, Event::Claim { key, .. } if claim.has_key(key)) {
                 standing = Standing::Open;
             }
             if !matches!(standing, Standing::Open | Standing::Committed) {
@@ -257,10 +264,17 @@ impl Log {
 }
 
 impl Record {
+    /// Format 1 does not say which versions are copies of one that was set aside, so any may be.
+    fn upgraded(mut self) -> Record {
+        let State { current, replaced, previous, retained, .. } = &mut self.state;
+        if self.format == 1 && !retained.is_empty() {
+            [current, replaced, previous].into_iter().flatten().for_each(|version| version.is_foreign = true);
+        }
+        self
+    }
+
     /// The names in a record become parts of paths, and must lead nowhere else.
     fn is_sound(&self, number: u64) -> bool {
-        let is_inside = |name: &String| name.split('/').all(|part| part != "..");
-        let is_suffix = |it: &String| it.is_empty() || files::SIDECARS.contains(&&**it) || it.starts_with('/');
         let is_plan_sound = |plan: &Plan| {
             let parts = plan.steps.iter().flat_map(|step| step.parts.keys());
             parts
@@ -268,11 +282,12 @@ impl Record {
                 .chain(plan.placed.keys())
                 .chain(&plan.remove_first)
                 .chain(&plan.strays)
-                .all(|it| is_suffix(it) && is_inside(it))
-                && plan.steps.iter().all(|step| is_inside(&step.source))
+                .all(|it| files::is_suffix(it))
+                && plan.steps.iter().all(|step| files::is_inside(&step.source))
         };
         let is_version_sound = |it: &Version| it.number > 0 && it.draft.claim.number < it.commit && it.commit <= number;
-        (self.format, self.state.at.number) == (FORMAT, number)
+        (1..=FORMAT).contains(&self.format)
+            && self.state.at.number == number
             && self.state.current.as_ref().map_or(!self.state.is_pending, is_version_sound)
             && if let Event::Commit(plan) = &self.event { is_plan_sound(plan) } else { true }
     }

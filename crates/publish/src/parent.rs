@@ -67,7 +67,7 @@ impl Parent {
             Some(it) => Ok(files::stamps(&storage.files(&self.log.place_of(it), Detail::Tags)?).map == it.stamp),
             None => {
                 let found = files::stamps(&self.log.shown(&self.log.tail, Detail::Tags)?);
-                Ok(self.version.stamps.as_ref().is_some_and(|written| written.map == found.map))
+                Ok(!self.version.is_foreign && self.version.stamps.as_ref().is_some_and(|it| it.map == found.map))
             }
         };
         let pieces = self.version.folders.iter().filter(|folder| folder.area == Area::Pieces);

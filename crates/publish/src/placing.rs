@@ -11,17 +11,21 @@
 
 use std::io;
 
-use seamline_io::OutputError;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Metadata};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::state::{DraftId, Position, State};
-use crate::storage::{Detail, FreeNames, Placed};
+use crate::storage::{Detail, FreeNames, Leftover, Placed};
 
 /// The tags that some placed chunks were given, by the suffixes of their parts. Each saves the commit a request.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipts(pub(crate) Files);
+
+/// Placed chunks have the names of the last version but one, if there was one.
+fn leftover(state: &State) -> Leftover {
+    if state.version() > 1 || !state.retained.is_empty() { Leftover::Tombstone } else { Leftover::Nothing }
+}
 
 impl Log {
     /// Gives the names under which a claim may place chunks like this one, if there are any, and records that.
@@ -69,19 +73,13 @@ impl Log {
     }
 
     /// Removes what has been placed under a claim that can never commit. What is left goes with the next commit.
-    pub(crate) fn unplace(&self, claim: Position) {
-        let _ = self.storage.placing().map(|store| store.unplace(claim));
+    pub(crate) fn unplace(&self, state: &State, claim: Position) {
+        let _ = self.storage.placing().map(|store| store.unplace(claim, leftover(state)));
     }
 
     /// The same for the chunks of one painter, of which hundreds may be late together.
-    pub(crate) fn take_back(&self, claim: &Claim, Receipts(chunks): Receipts) {
+    pub(crate) fn take_back(&self, state: &State, claim: &Claim, Receipts(chunks): Receipts) {
         let placing = self.storage.placing().zip(claim.free_names.as_ref());
-        let _ = placing.map(|(store, names)| store.take_back(claim.draft.claim, names, &chunks));
-    }
-
-    /// Its last state, if that has allowed anybody to place chunks whom this reading of it does not know.
-    pub(crate) fn with_new_placers(&self) -> Result<Option<Log>, OutputError> {
-        let log = self.storage.placing().map(|_| self.reread()).transpose().map_err(|cause| self.refused(cause))?;
-        Ok(log.filter(|log| !log.tail.placers.is_subset(&self.tail.placers)))
+        let _ = placing.map(|(store, names)| store.take_back(claim.draft.claim, names, &chunks, leftover(state)));
     }
 }

@@ -88,6 +88,17 @@ pub struct Version {
     pub(crate) commit: u64,
     /// Those of its files where they now lie. Once it is installed, it has none only if its parts were lost before that.
     pub(crate) stamps: Option<Stamps>,
+    /// Whether it was brought back from files that are not known to be as we wrote them. Then it never expires.
+    #[serde(default)]
+    pub(crate) is_foreign: bool,
+    /// The same for its `.aux.xml`.
+    #[serde(default)]
+    pub(crate) has_foreign_sidecar: bool,
+    /// As in [`Contents`](crate::Contents).
+    #[serde(default)]
+    pub(crate) is_provisional: bool,
+    #[serde(default)]
+    pub(crate) mark: Option<String>,
 }
 
 /// Names the folder in which an install keeps what it has found at OUT. No other log or copy of this one has that name.
@@ -131,6 +142,9 @@ pub(crate) struct State {
     /// The claims that have been allowed to [place](crate::placing) chunks since the last commit.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub placers: BTreeSet<u64>,
+    /// How many files each kept Zarr had. Its readers would take a chunk that is lost for nodata.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub file_counts: Vec<(KeptId, usize)>,
 }
 
 impl State {
@@ -209,6 +223,13 @@ impl State {
         next
     }
 
+    /// The same state, which knows how many files its last install has kept.
+    pub fn with_kept_files(mut self, count: usize) -> State {
+        self.file_counts.retain(|(id, _)| self.expired.iter().all(|(expired, _)| expired != id));
+        self.file_counts.extend(self.current.as_ref().filter(|_| count > 1).map(|it| (it.displaces(), count)));
+        self
+    }
+
     fn retain(&mut self, id: KeptId, version: Option<&Version>) {
         self.retained.push((id, version.map(|it| it.commit)));
         self.pin(version);
@@ -266,6 +287,11 @@ impl fmt::Display for DraftId {
 }
 
 impl DraftId {
+    /// Whether it is of the claim with this key.
+    pub fn has_key(self, key: &str) -> bool {
+        key.starts_with(&format!("{:08x}", self.key))
+    }
+
     /// The one that is displayed like this.
     pub fn parse(name: &str) -> Option<DraftId> {
         let [log, number, key, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_store::{Place, Tagged, side_by_side, together};
@@ -39,7 +40,7 @@ pub(crate) struct Plan {
 pub(crate) struct FreeNames {
     /// As in a [`Step`].
     pub renamed: Vec<String>,
-    /// Whether they probably have empty objects, since the store cannot delete safely.
+    /// Whether they probably have tombstones.
     pub are_emptied: bool,
 }
 
@@ -68,6 +69,17 @@ pub(crate) struct Step {
     pub parts: BTreeMap<String, u64>,
     /// The arrays of a Zarr whose chunks get the other separator on the way.
     pub renamed: Vec<String>,
+    /// Whether the old arrays that the version does not have must be gone first.
+    #[serde(default)]
+    pub follows_removals: bool,
+}
+
+/// What takes the place of a Zarr's chunk that is removed from a store.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Leftover {
+    Nothing,
+    /// An object that no reader can decode. One who has an earlier version open would take a missing chunk for nodata.
+    Tombstone,
 }
 
 /// What a writer has ready to be installed.
@@ -77,8 +89,8 @@ pub(crate) struct Staging<'a> {
     pub metadata: &'a Metadata,
     /// What is at OUT.
     pub found: &'a Files,
-    /// The map whose permissions the new one takes.
-    pub like: &'a Place,
+    /// The kept map of which it is a copy.
+    pub original: Option<&'a Place>,
     /// Whether no version has been committed there before.
     pub is_first: bool,
     /// Its own are among the parts.
@@ -88,10 +100,12 @@ pub(crate) struct Staging<'a> {
 }
 
 /// Why a storage cannot take a version safely.
-#[derive(Clone, Copy)]
 pub(crate) enum Obstacle {
     /// The writer could only rename the map, or in a sticky folder not even that.
     Protected,
+    /// This sidecar is another user's in a sticky folder, or lies in one that may not be changed.
+    Immovable(Place),
+    NameTooLong,
     IgnoresConditions,
     /// A sidecar or an array would have to go, and a deletion that came late could hit that of a later map.
     CannotDelete,
@@ -166,8 +180,8 @@ pub(crate) trait Storage: Send + Sync {
     /// Removes a draft's folder, so that nothing more can be moved out of it.
     fn discard(&self, folder: &Place) -> io::Result<()>;
 
-    /// Removes some files of a kept map.
-    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()>;
+    /// Removes some files of a kept map or of a folder of pieces, and the `folder` that has them if nothing is left in it.
+    fn remove(&self, map: &Place, suffixes: &[String], folder: &Place) -> io::Result<()>;
 
     /// What speaks against putting a version with this metadata in the place of these files.
     fn obstacles(&self, found: &Files, metadata: &Metadata) -> io::Result<Vec<Obstacle>>;
@@ -178,6 +192,11 @@ pub(crate) trait Storage: Send + Sync {
 
     /// Gives `false` if some of the parts that an install is to move are known to be gone.
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool>;
+
+    /// Adds to a plan the sidecars that the old map has been given since the commit, unless an install finds them itself.
+    fn catch_up(&self, plan: Arc<Plan>) -> io::Result<Arc<Plan>> {
+        Ok(plan)
+    }
 
     /// Does what is left of an install, beside any number of others who do or did the same. It gives `None` if it finds
     /// that one of those has finished.
@@ -200,10 +219,10 @@ pub(crate) trait Placing {
     fn placed(&self, found: &Files, state: &State, writer: Option<(u64, &Files)>) -> io::Result<Placed>;
 
     /// Removes the chunks that have been placed under a claim.
-    fn unplace(&self, claim: Position) -> io::Result<()>;
+    fn unplace(&self, claim: Position, leftover: Leftover) -> io::Result<()>;
 
     /// The same for those with these receipts.
-    fn take_back(&self, claim: Position, names: &FreeNames, receipts: &Files) -> io::Result<()>;
+    fn take_back(&self, claim: Position, names: &FreeNames, receipts: &Files, leftover: Leftover) -> io::Result<()>;
 }
 
 /// For fewer objects it is not worth some more requests to find a cheaper way to OUT.

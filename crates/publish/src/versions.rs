@@ -6,12 +6,12 @@ use seamline_io::OutputError;
 use seamline_store::Place;
 use serde::Serialize;
 
-use crate::draft::{Contents, Draft, Part, Published, Terms, Writer};
-use crate::files;
+use crate::draft::{Contents, Draft, Original, Part, Published, Terms, Writer};
+use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
 use crate::state::{Area, DraftId, KeptId, Version};
-use crate::storage::{Detail, each};
+use crate::storage::{Detail, each, unless_absent};
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
 const FILES_AT_ONCE: usize = 16;
@@ -100,15 +100,29 @@ impl Log {
         };
         let listed = each(storage.width(), names.into_iter().map(Some).chain([None]), list)?;
         let listed: Vec<_> = listed.into_iter().flatten().collect();
-        let shown: Vec<_> =
-            listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).map(|it| it.draft).collect();
-        let list_pieces = |&&draft: &&DraftId| {
+        Ok(self.lone_pieces(&listed)?.into_iter().chain(listed).collect())
+    }
+
+    /// The folders of pieces that no index is known to show.
+    fn lone_pieces(&self, listed: &[Listed]) -> io::Result<Vec<Listed>> {
+        let Log { storage, layout, tail } = self;
+        let mut lone = tail.pinned.clone();
+        lone.retain(|draft| {
+            listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).all(|it| it.draft != *draft)
+        });
+        if lone.is_empty() || !layout.is_mosaic() {
+            return Ok(Vec::new());
+        }
+        let shown = match self.shown_by_copies(|_| true).and_then(|it| Ok(&it | &self.shown_by(&layout.out)?)) {
+            Err(why) if why.kind() == io::ErrorKind::PermissionDenied => return Ok(Vec::new()),
+            shown => shown?,
+        };
+        let list = |&&draft: &&DraftId| {
             let place = layout.folder(Area::Pieces, draft);
             let bytes = files::bytes(&storage.files(&place, Detail::Sizes)?);
             Ok((bytes > 0).then(|| Listed { name: "-".into(), kept: Kept::OnlyPieces, place, bytes, version: None }))
         };
-        let pieces = each(storage.width(), tail.pinned.iter().filter(|it| !shown.contains(it)), list_pieces)?;
-        Ok(pieces.into_iter().flatten().chain(listed).collect())
+        Ok(each(storage.width(), lone.difference(&shown), list)?.into_iter().flatten().collect())
     }
 
     /// Whether an install is under way, or may have begun since the log was read.
@@ -124,36 +138,81 @@ impl Log {
         if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
             return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
         }
+        let found = self.storage.map(&kept.place, Detail::Sizes).map_err(|cause| self.failed(cause))?;
+        self.check_whole(&kept.place, &found)?;
         draft.claim(self.position())?;
         let contents = Contents {
             shared: version.folders,
             parent: Some(self.tail.version()),
             about: version.about,
+            is_provisional: version.is_provisional,
+            mark: version.mark,
             ..Contents::default()
         };
-        let published = self.copy(&kept.place, &draft, contents).and_then(|it| draft.commit(&it, &|_| Ok(())));
-        published.inspect_err(|_| draft.abandon())
+        let publish = |contents: Contents| {
+            // Only now, since it may have been edited while it was copied.
+            let found = self.storage.map(&kept.place, Detail::Tags).map_err(|cause| self.failed(cause))?;
+            let (found, written) = (files::stamps(&found), version.stamps.unwrap_or_default());
+            let original = Original {
+                place: kept.place.clone(),
+                is_foreign: version.is_foreign || found.map != written.map,
+                has_foreign_sidecar: version.has_foreign_sidecar || found.sidecar != written.sidecar,
+            };
+            draft.commit(&Contents { original: Some(original), ..contents }, &|_| Ok(()))
+        };
+        self.copy(&kept.place, found, &draft, contents).and_then(publish).inspect_err(|_| draft.abandon())
     }
 
-    fn copy(&self, map: &Place, draft: &Draft, mut contents: Contents) -> Result<Contents, OutputError> {
+    /// Refuses a kept map that has lost any of its files or pieces.
+    fn check_whole(&self, map: &Place, found: &Files) -> Result<(), OutputError> {
+        let Log { storage, layout, tail } = self;
         let failed = |cause| self.failed(cause);
-        let mut large = Vec::new();
-        for (suffix, file) in self.storage.map(map, Detail::Sizes).map_err(failed)? {
-            if files::is_json(&suffix) || files::SIDECARS.contains(&&*suffix) {
-                let content = self.storage.read(&suffixed(map, &suffix)).map_err(failed)?;
-                contents.metadata.insert(suffix, content.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?);
-            } else {
-                let part = suffix.strip_prefix('/').map_or(Part::File, |path| Part::Inner(path.into()));
-                draft.make_room_for(&part)?;
-                large.push((part, suffixed(map, &suffix), file.size));
+        // Of a Zarr in a store, a few files may have been set aside by themselves.
+        let has_top = ["/.zgroup", "/.zarray", "/zarr.json"].iter().any(|top| found.contains_key(*top));
+        let is_a_fragment = matches!(map, Place::Url(_)) && layout.is_zarr() && !has_top;
+        if is_a_fragment || files::essential(found).all(|(suffix, _)| files::is_json(suffix)) {
+            return Err(self.unusable(format_args!("{map} holds no whole map")));
+        }
+        let count = files::essential(found).count();
+        if let Some((_, all)) = tail.file_counts.iter().find(|(id, all)| layout.kept(id) == *map && count < *all) {
+            let fix = "if that is meant, copy it back by hand";
+            return Err(self.unusable(format_args!("{map} has only {count} of its {all} files; {fix}")));
+        }
+        let drafts = if layout.is_mosaic() { self.shown_by(map).map_err(failed)? } else { Default::default() };
+        for pieces in
+            drafts.into_iter().filter(|it| it.claim.is_in_log_of(tail.at)).map(|it| layout.folder(Area::Pieces, it))
+        {
+            if !files::has_map(&storage.files(&pieces, Detail::Sizes).map_err(failed)?) {
+                return Err(self.lost_pieces(&pieces));
             }
         }
-        // Of a Zarr in a store, a single chunk may have been set aside.
-        let is_top = |suffix: &String| suffix.rfind('/') == Some(0);
-        let is_a_fragment =
-            matches!(map, Place::Url(_)) && self.layout.is_zarr() && !contents.metadata.keys().any(is_top);
-        if large.is_empty() || is_a_fragment {
-            return Err(self.unusable(format_args!("{map} holds no whole map")));
+        Ok(())
+    }
+
+    pub(crate) fn lost_pieces(&self, folder: &Place) -> OutputError {
+        self.unusable(format_args!("that version's pieces have been removed from {folder}"))
+    }
+
+    fn copy(&self, map: &Place, found: Files, draft: &Draft, mut contents: Contents) -> Result<Contents, OutputError> {
+        let failed = |cause| self.failed(cause);
+        let missing =
+            |file: &Place| io::Error::other(format!("{file} is a link, or is gone; copy that version back by hand"));
+        let read = |file: &Place| self.storage.read(file)?.ok_or_else(|| missing(file));
+        let mut large = Vec::new();
+        draft.make_room_for(&if found.contains_key("") { Part::File } else { Part::Inner(String::new()) })?;
+        for (suffix, file) in found {
+            let source = suffixed(map, &suffix);
+            if files::is_json(&suffix) || suffix == AUXILIARY || files::COORDINATES.contains(&&*suffix) {
+                contents.metadata.insert(suffix, read(&source).map_err(failed)?);
+                continue;
+            }
+            let part = match suffix.strip_prefix('/') {
+                Some(path) => Part::Inner(path.into()),
+                None if suffix.is_empty() => Part::File,
+                None => Part::Sidecar(suffix),
+            };
+            draft.make_room_for(&part)?;
+            large.push((part, source, file.size));
         }
         let is_gzip = |path: &str| {
             let array = contents.metadata.get(&format!("/{}/.zarray", path.split('/').next()?))?;
@@ -162,14 +221,18 @@ impl Log {
         let copy = |(part, source, size): &&(Part, Place, u64)| {
             Ok(match part {
                 Part::Inner(path) if is_gzip(path) == Some(true) && !files::is_incidental(path) => {
-                    draft.put_chunk(path.clone(), self.storage.read(source)?.ok_or(io::ErrorKind::NotFound)?)
+                    draft.put_chunk(path.clone(), read(source)?)
                 }
-                _ => draft.put(part, &mut self.storage.open(source, *size)?, *size),
+                _ => draft.put(
+                    part,
+                    &mut unless_absent(self.storage.open(source, *size))?.ok_or_else(|| missing(source))?,
+                    *size,
+                ),
             })
         };
         let copied = each(self.storage.width().min(FILES_AT_ONCE), &large, copy).map_err(failed)?;
         copied.into_iter().collect::<Result<(), _>>()?;
         contents.parts = large.into_iter().map(|(part, ..)| part).collect();
-        Ok(Contents { like: Some(map.clone()), ..contents })
+        Ok(contents)
     }
 }

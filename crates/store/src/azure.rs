@@ -25,6 +25,11 @@ fn with_connection_string(mut builder: MicrosoftAzureBuilder, connection: &str) 
         let scheme = parts.get("defaultendpointsprotocol").unwrap_or(&"https");
         builder = builder.with_endpoint(format!("{scheme}://{account}.blob.{suffix}"));
     }
+    if builder.get_config_value(&AzureConfigKey::AccountName).is_none()
+        && let Some(account) = parts.get("blobendpoint").and_then(|endpoint| account_at(endpoint))
+    {
+        builder = builder.with_account(account);
+    }
     for (name, value) in parts {
         builder = match &*name {
             "accountname" => builder.with_account(value),
@@ -36,6 +41,12 @@ fn with_connection_string(mut builder: MicrosoftAzureBuilder, connection: &str) 
         };
     }
     builder
+}
+
+/// An emulator has the account in its path, and Azure itself in its host.
+fn account_at(endpoint: &str) -> Option<String> {
+    let url = url::Url::parse(endpoint).ok()?;
+    url.path_segments()?.find(|it| !it.is_empty()).or(url.host_str()?.split('.').next()).map(String::from)
 }
 
 #[cfg(test)]
@@ -54,5 +65,14 @@ mod tests {
         let both = "BlobEndpoint=https://own.example; accountname=maps; EndpointSuffix=cloud.example";
         assert_eq!(endpoint(both).unwrap(), "https://own.example");
         assert_eq!(endpoint("AccountName=maps;AccountKey=a2V5=="), None);
+    }
+
+    #[test]
+    fn a_connection_string_with_a_signature_needs_no_account_name() {
+        for endpoint in ["https://maps.blob.cloud.example/", "http://127.0.0.1:10000/maps"] {
+            let text = format!("BlobEndpoint={endpoint};SharedAccessSignature=sv=2022-11-02&sig=abc");
+            let builder = with_connection_string(MicrosoftAzureBuilder::new(), &text);
+            assert_eq!(builder.get_config_value(&AzureConfigKey::AccountName).unwrap(), "maps");
+        }
     }
 }

@@ -11,8 +11,8 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
-use reqwest::StatusCode;
 use reqwest::header::{self, CONTENT_LENGTH};
+use reqwest::{Method, StatusCode};
 
 use crate::aws::ProfileKeys;
 use crate::wire::Wire;
@@ -23,6 +23,8 @@ const UNDECLARED_BYTES_MAX: usize = 8 << 20;
 
 /// How long a request is repeated, and how long if the server has never answered.
 const RETRYING_MAX: Duration = Duration::from_secs(180);
+/// `object_store` counts that time from the start of the first try. So one that took this long is repeated here.
+const SLOW_TRY: Duration = Duration::from_secs(45);
 const FIRST_CONTACT_MAX: Duration = Duration::from_secs(30);
 const BACKOFF_MAX: Duration = Duration::from_secs(3);
 
@@ -35,6 +37,10 @@ tokio::task_local! {
 
     /// The same in Google's store, where an object that does not exist has generation 0.
     pub static IF_GENERATION: Option<u64>;
+
+    /// Has the task's HEAD delete its object, which is then not found. In Azure `object_store` deletes only by batches,
+    /// whose parts can be given no condition.
+    pub static AS_DELETION: ();
 
     /// Takes the body of the task's last answer, of which `object_store` tells too little.
     pub static ANSWER: Arc<Mutex<Vec<u8>>>;
@@ -60,6 +66,44 @@ impl ErrorCode {
         let error = Some(document.root_element()).filter(|root| root.has_tag_name("Error"))?;
         let code = error.children().find(|child| child.has_tag_name("Code"));
         Some(ErrorCode(code.and_then(|code| code.text()).unwrap_or_default().into()))
+    }
+}
+
+/// `object_store` would take any other document for a listing of nothing.
+fn is_a_listing(body: &[u8]) -> bool {
+    let root = body.split(|&byte| byte == b'<').skip(1).find(|tag| !matches!(tag.first(), Some(b'?' | b'!')));
+    root.is_some_and(|tag| tag.starts_with(b"List") || tag.starts_with(b"EnumerationResults"))
+}
+
+/// `object_store` takes the answer to a write for a failure if it has one of these words, even in the object's name.
+fn with_harmless_names(body: Vec<u8>) -> Vec<u8> {
+    match String::from_utf8(body) {
+        Ok(text) if text.trim_start().starts_with('<') => {
+            text.replace("SlowDown", "&#83;lowDown").replace("InternalError", "&#73;nternalError").into()
+        }
+        other => other.map_or_else(|it| it.into_bytes(), String::into_bytes),
+    }
+}
+
+/// Makes a request, and repeats it if it has failed after a [slow try](SLOW_TRY).
+async fn repeating_a_slow_try<T, F: Future<Output = T>>(
+    mut request: impl FnMut() -> F,
+    is_passing: fn(&T) -> bool,
+) -> T {
+    let began = tokio::time::Instant::now();
+    let mut outcome = request().await;
+    let first = began.elapsed();
+    while first > SLOW_TRY && is_passing(&outcome) && began.elapsed() - first < RETRYING_MAX {
+        tokio::time::sleep(BACKOFF_MAX).await;
+        outcome = request().await;
+    }
+    outcome
+}
+
+fn is_passing(outcome: &Result<HttpResponse, HttpError>) -> bool {
+    match outcome {
+        Ok(answer) => answer.status().is_server_error() || matches!(answer.status().as_u16(), 408 | 429),
+        Err(error) => error.kind() != HttpErrorKind::Unknown,
     }
 }
 
@@ -138,6 +182,20 @@ impl HttpConnector for Connector {
 #[async_trait::async_trait]
 impl HttpService for Connector {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_deletion = AS_DELETION.try_with(|()| request.method() == Method::HEAD).unwrap_or(false);
+        if is_deletion {
+            *request.method_mut() = Method::DELETE;
+        }
+        let mut answer = repeating_a_slow_try(|| self.try_once(request.clone()), is_passing).await?;
+        if is_deletion && answer.status().is_success() {
+            *answer.status_mut() = StatusCode::NOT_FOUND;
+        }
+        Ok(answer)
+    }
+}
+
+impl Connector {
+    async fn try_once(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let mut answer = self.exchange(request.clone()).await?;
         if let (StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN, Some(Keys::AwsProfile(keys))) =
             (answer.status(), self.keys.get())
@@ -148,12 +206,15 @@ impl HttpService for Connector {
         let code = answer.extensions_mut().remove::<ErrorCode>();
         let may_be_renewed =
             matches!(self.keys.get(), Some(Keys::AwsProfile(_))) && *self.contact.lock().unwrap() == Contact::Served;
+        let has_token = request.headers().contains_key("x-amz-security-token");
         let status = match (answer.status().as_u16(), code.as_ref().map(|code| &*code.0)) {
             // S3 sends the status of a long request before it knows the outcome.
             (200, Some(_))
             | (400, Some("RequestTimeout"))
             | (409, Some("ConditionalRequestConflict" | "OperationAborted")) => TO_RETRY,
             (400, Some("ExpiredToken")) if may_be_renewed => TO_RETRY,
+            // The answer to a HEAD has no body to give the code.
+            (400, None) if may_be_renewed && request.method() == Method::HEAD && has_token => TO_RETRY,
             (400, Some("ExpiredToken")) => StatusCode::FORBIDDEN,
             (400 | 416, _) if request.headers().contains_key(header::RANGE) => {
                 return Err(HttpError::new(HttpErrorKind::Unknown, RangeRefused(answer.status())));
@@ -166,14 +227,14 @@ impl HttpService for Connector {
         *answer.status_mut() = status;
         Ok(answer)
     }
-}
 
-impl Connector {
     /// `object_store` resumes a file that is cut off, but not a listing or a complaint. So short answers are taken
     /// whole here, where a failure is still retried.
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (is_read, began) = (request.method().is_safe(), Instant::now());
-        let has_body = request.method() != reqwest::Method::HEAD;
+        let has_body = request.method() != Method::HEAD;
+        let asks_for_a_listing = |query: &str| query.split('&').any(|it| ["list-type=2", "comp=list"].contains(&it));
+        let is_listing = request.uri().query().is_some_and(asks_for_a_listing);
         let answer = self.note_contact(self.send(request).await, began)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
         if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
@@ -193,6 +254,10 @@ impl Connector {
         head.headers.entry(CONTENT_LENGTH).or_insert(body.len().into());
         if let Some(code) = (!is_read || !head.status.is_success()).then(|| ErrorCode::of(&body)).flatten() {
             head.extensions.insert(code);
+        } else if is_listing && head.status.is_success() && !is_a_listing(&body) {
+            head.status = TO_RETRY;
+        } else if !is_read {
+            body = with_harmless_names(body);
         }
         let _ = ANSWER.try_with(|answer| answer.lock().unwrap().clone_from(&body));
         Ok(HttpResponse::from_parts(head, body.into()))
@@ -206,7 +271,7 @@ impl Connector {
     ) -> Result<HttpResponse, HttpError> {
         let mut contact = self.contact.lock().unwrap();
         *contact = match (&outcome, *contact) {
-            (Ok(answer), _) if answer.status().is_success() => Contact::Served,
+            (Ok(answer), _) if matches!(answer.status().as_u16(), 200..300 | 404 | 412) => Contact::Served,
             (_, known @ (Contact::Answered | Contact::Served)) => known,
             (Ok(_), _) => Contact::Answered,
             (Err(_), Contact::Failing { since, last }) if began < last + 2 * BACKOFF_MAX => {
@@ -221,4 +286,26 @@ impl Connector {
 
 pub fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
     error.source().map_or(error, root_cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// Whether a request succeeds whose first try takes so many seconds, and that then fails for so many more.
+    async fn outlasts(first: u64, failing: u64) -> bool {
+        let began = Instant::now();
+        let request = || async move {
+            sleep(Duration::from_secs(first).saturating_sub(began.elapsed())).await;
+            began.elapsed() > Duration::from_secs(first + failing)
+        };
+        repeating_a_slow_try(request, |is_served| !is_served).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_request_is_repeated_for_three_minutes_from_its_failure() {
+        assert_eq!([outlasts(190, 1).await, outlasts(190, 170).await, outlasts(190, 200).await], [true, true, false]);
+    }
 }

@@ -29,7 +29,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure> {
     let read = || {
-        let log = Log::read(&output)?.finish_install()?;
+        let log = Log::read(&output)?.finish_commit()?;
         let versions =
             log.versions().map_err(|why| Failure::Failed(format!("{} cannot be read: {why}", log.place())))?;
         Ok::<_, Failure>((log, versions))

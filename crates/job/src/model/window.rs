@@ -31,6 +31,9 @@ impl Window {
     pub fn within(self, model: &About) -> Result<Rect, InputError> {
         let no_grid = || InputError::Invalid(format!("{} is not a grid, so it has no windows", model.name));
         let shape = model.shape().ok_or_else(no_grid)?;
+        if self.0.height == 0 || self.0.width == 0 {
+            return Err(InputError::Invalid(format!("the window {self} is empty")));
+        }
         if self.fits(shape.height, shape.width) {
             return Ok(self.0);
         }

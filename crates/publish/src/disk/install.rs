@@ -16,11 +16,11 @@ use std::time::Duration;
 use seamline_io::{access, names};
 use seamline_store::Place;
 
-use super::permissions::Permissions;
+use super::permissions::{Permissions, narrow};
 use super::{Disk, path_of};
 use crate::files::{self, AUXILIARY, SIDECARS};
 use crate::layout::{SHARED, number_in, suffixed};
-use crate::state::{KeptId, Version};
+use crate::state::{Area, KeptId, Version};
 use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent};
 use crate::{nonce, random};
 
@@ -85,6 +85,7 @@ impl Installer<'_> {
             None => self.take_staged(plan)?,
         };
         if let Some(new) = &new {
+            self.keep_private(new)?;
             self.remove_old_sidecars()?;
             self.put_at(new, "")?;
         }
@@ -175,6 +176,18 @@ impl Installer<'_> {
         Ok(Some(new))
     }
 
+    /// The old map may have been made private since the commit.
+    fn keep_private(&self, new: &Place) -> io::Result<()> {
+        let Some(old) = Permissions::of(path_of(self.out))? else { return Ok(()) };
+        for file in SIDECARS.map(|suffix| suffixed(&self.staged, suffix)).iter().chain([new]) {
+            unless_absent(access::to_write(path_of(file)).and_then(|file| narrow(&file, path_of(self.out))))?;
+        }
+        for pieces in self.version.folders.iter().filter(|it| it.area == Area::Pieces) {
+            old.restrict(&access::to_write(path_of(&self.disk.layout.folder(pieces.area, pieces.draft)))?, false)?;
+        }
+        Ok(())
+    }
+
     fn entry(&self, kind: &str, suffix: &str) -> Place {
         self.own.join(&format!("{kind}{}{suffix}", nonce()))
     }
@@ -207,7 +220,10 @@ impl Installer<'_> {
 
     fn displace(&self, suffix: &str) -> io::Result<()> {
         let old = self.entry(DISPLACED, suffix);
-        self.disk.rename(&suffixed(self.out, suffix), &old)?;
+        let file = suffixed(self.out, suffix);
+        self.disk
+            .rename(&file, &old)
+            .map_err(|why| io::Error::new(why.kind(), format!("{file} cannot be moved: {why}")))?;
         self.keep(&old, suffix)
     }
 
@@ -228,7 +244,8 @@ impl Installer<'_> {
 
     /// No map ever lies beside the sidecar of another. If the two have the same, as they do night after night, it stays.
     fn remove_old_sidecars(&self) -> io::Result<()> {
-        for suffix in SIDECARS {
+        // If one cannot be moved, the old map still has the names of its classes.
+        for suffix in SIDECARS.into_iter().rev() {
             let sidecar = suffixed(self.out, suffix);
             if self.disk.look(&sidecar)?.is_none_or(|found| found.is_dir()) {
                 continue;
@@ -253,8 +270,8 @@ impl Installer<'_> {
 
     /// Whether the version has this sidecar, and it is in place.
     fn has_sidecar(&self, suffix: &str) -> io::Result<bool> {
-        let own = self.disk.read(&suffixed(&self.staged, suffix))?;
-        Ok(own.is_some() && own == self.disk.read(&suffixed(self.out, suffix))?)
+        let own = self.disk.files(&suffixed(&self.staged, suffix), Detail::Tags)?;
+        Ok(!own.is_empty() && own == self.disk.files(&suffixed(self.out, suffix), Detail::Tags)?)
     }
 
     fn add_sidecars(&self) -> io::Result<()> {

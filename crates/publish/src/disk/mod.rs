@@ -176,16 +176,22 @@ impl Disk {
         Ok(())
     }
 
-    /// Gives a staged map and its pieces the permissions of another, and closes the older ones to all who may not read that.
-    fn carry_permissions(&self, draft: DraftId, like: &Place) -> io::Result<()> {
+    /// Gives a staged map and its pieces the permissions of the one at OUT, and closes the older ones to all who may not read
+    /// that. A copy stays closed to whomever its original is.
+    fn carry_permissions(&self, draft: DraftId, original: Option<&Place>) -> io::Result<()> {
+        let out = &self.layout.out;
+        let like = if self.look(out)?.is_some() { out } else { original.unwrap_or(out) };
         let Some(old) = Permissions::of(path_of(like))? else { return Ok(()) };
         let inner = Permissions::of(path_of(&like.join(".zattrs")))?;
         let staged = self.layout.staged(draft, SHARED);
-        let pieces = self.layout.folder(Area::Pieces, draft);
-        for top in SIDECARS.map(|suffix| suffixed(&staged, suffix)).iter().chain([&staged, &pieces]) {
-            self.walk(top, &mut |path, entry| {
+        let with_original = |suffix| (suffixed(&staged, suffix), original.map(|map| suffixed(map, suffix)));
+        let pieces = (self.layout.folder(Area::Pieces, draft), None);
+        for (top, original) in SIDECARS.into_iter().chain([""]).map(with_original).chain([pieces]) {
+            self.walk(&top, &mut |path, entry| {
+                let file = self.pin(&suffixed(&top, path))?;
                 let wanted = if old.is_folder == entry.is_dir() { Some(&old) } else { inner.as_ref() };
-                wanted.map_or(Ok(()), |wanted| wanted.give_to(&self.pin(&suffixed(top, path))?))
+                wanted.map_or(Ok(()), |wanted| wanted.give_to(&file))?;
+                original.iter().try_for_each(|original| permissions::narrow(&file, path_of(&suffixed(original, path))))
             })?;
         }
         let areas = self.layout.areas().iter().map(|&area| self.layout.area(area));
@@ -358,30 +364,43 @@ impl Storage for Disk {
         Ok(())
     }
 
-    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()> {
+    fn remove(&self, map: &Place, suffixes: &[String], folder: &Place) -> io::Result<()> {
         for suffix in suffixes {
             let file = suffixed(map, suffix);
             if self.look(&file)?.is_some_and(|found| found.is_file()) {
                 unless_absent(self.pin(&file).and_then(|file| fs::remove_file(&*file)))?;
             }
         }
-        let folder = map.parent();
-        self.walk(&folder, &mut |path, entry| {
+        self.walk(folder, &mut |path, entry| {
             if entry.is_dir() {
                 // It goes only if it is empty.
-                let _ = fs::remove_dir(&*self.pin(&suffixed(&folder, path))?);
+                let _ = fs::remove_dir(&*self.pin(&suffixed(folder, path))?);
             }
             Ok(())
         })
     }
 
-    fn obstacles(&self, _: &Files, _: &Metadata) -> io::Result<Vec<Obstacle>> {
-        Ok(Vec::from_iter(permissions::is_protected(path_of(&self.layout.out))?.then_some(Obstacle::Protected)))
+    fn obstacles(&self, _: &Files, metadata: &Metadata) -> io::Result<Vec<Obstacle>> {
+        let Layout { out, link } = &self.layout;
+        let mut found = Vec::from_iter(permissions::is_protected(path_of(out))?.then_some(Obstacle::Protected));
+        for (map, suffix) in link.iter().chain([out]).flat_map(|map| SIDECARS.map(|suffix| (map, suffix))) {
+            let sidecar = suffixed(map, suffix);
+            match path_of(&sidecar).symlink_metadata() {
+                Ok(file) if !file.is_dir() && !permissions::may_move(path_of(&sidecar), &file)? => {
+                    found.push(Obstacle::Immovable(sidecar))
+                }
+                Err(error) if error.kind() == ErrorKind::InvalidFilename && metadata.contains_key(suffix) => {
+                    found.push(Obstacle::NameTooLong)
+                }
+                _ => {}
+            }
+        }
+        Ok(found)
     }
 
     fn plan(
         &self,
-        Staging { draft, mut parts, metadata, found, like, .. }: Staging,
+        Staging { draft, mut parts, metadata, found, original, .. }: Staging,
     ) -> io::Result<(Plan, Option<Stamps>)> {
         let staged = self.layout.staged(draft, SHARED);
         for (suffix, content) in metadata {
@@ -396,7 +415,7 @@ impl Storage for Disk {
                 unless_absent(fs::remove_file(&*self.pin(&suffixed(top, path))?))?;
             }
         }
-        self.carry_permissions(draft, like)?;
+        self.carry_permissions(draft, original)?;
         let stamps = files::stamps(&self.map(&staged, Detail::Tags)?);
         // A rename takes whatever is there, so it matters only whether anything was.
         let replaced = files::essential(found).take(1).map(|(suffix, file)| (suffix.clone(), file.clone())).collect();

@@ -85,13 +85,41 @@ impl Permissions {
     }
 }
 
+/// Takes from a file of ours what its group and the others may not do with another file.
+pub(super) fn narrow(file: &Path, other: &Path) -> io::Result<()> {
+    let Some((own, limit)) = Permissions::of(file)?.zip(Permissions::of(other)?) else { return Ok(()) };
+    let mut allowed = limit.mode;
+    if own.is_folder && !limit.is_folder {
+        allowed |= (allowed & READ) >> 2;
+    }
+    // The rights of one group must not go to another.
+    if (own.group, own.acl.is_some()) != (limit.group, limit.acl.is_some()) {
+        allowed &= !GROUP | (allowed & OTHERS) << 3;
+    }
+    let excess = own.mode & !allowed & (GROUP | OTHERS);
+    let Some(file) = (if excess == 0 { None } else { open(file)? }) else { return Ok(()) };
+    set_mode(&file, own.mode & !excess)
+}
+
 /// Whether this process must leave a map alone.
 pub(super) fn is_protected(map: &Path) -> io::Result<bool> {
-    const STICKY: u32 = 0o1000;
     let Some(own) = Permissions::of(map)? else { return Ok(false) };
-    let (folder, user) = (Permissions::of_folder(&map.with_file_name("."))?, rustix::process::geteuid().as_raw());
-    let is_anothers = folder.mode & STICKY != 0 && ![0, own.owner, folder.owner].contains(&user);
-    Ok(is_anothers || rustix::fs::access(map, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS))
+    Ok(is_anothers(map, own.owner)? || is_read_only(map))
+}
+
+/// Whether it can take a file out of its folder.
+pub(super) fn may_move(path: &Path, file: &fs::Metadata) -> io::Result<bool> {
+    Ok(!is_anothers(path, file.uid())? && !is_read_only(&path.with_file_name(".")))
+}
+
+fn is_anothers(file: &Path, owner: u32) -> io::Result<bool> {
+    const STICKY: u32 = 0o1000;
+    let (folder, user) = (Permissions::of_folder(&file.with_file_name("."))?, rustix::process::geteuid().as_raw());
+    Ok(folder.mode & STICKY != 0 && ![0, owner, folder.owner].contains(&user))
+}
+
+fn is_read_only(path: &Path) -> bool {
+    rustix::fs::access(path, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS)
 }
 
 /// A link that has been put in its place is not followed.

@@ -15,13 +15,13 @@ use seamline_io::pulse;
 use seamline_store::{Place, Tagged, Upload};
 
 use super::{BLANK, Objects, WHOLE_BYTES_MAX, unless_unconfirmed, zarr};
-use crate::files::{self, AUXILIARY};
-use crate::layout::suffixed;
+use crate::files::{self, AUXILIARY, Files};
+use crate::layout::{number_in, suffixed};
 use crate::state::{KeptId, Version};
-use crate::storage::{Installed, IsPending, MANY, Plan, Step, Storage, both, each};
+use crate::storage::{Installed, IsPending, Leftover, MANY, Plan, Step, Storage, both, each};
 
 /// How often one object is tried, if something else is written there each time or the store confirms no copy.
-const TRIES: usize = 64;
+pub(super) const TRIES: usize = 64;
 
 /// So many bytes pass through this process at once. Each object is held whole.
 const RELAYED_BYTES_MAX: u64 = 64 << 20;
@@ -49,6 +49,14 @@ enum Fence {
 /// An object that is to be copied, and its size.
 type Source<'a> = (&'a Place, u64);
 
+/// What is to become of an object at OUT.
+#[derive(Clone, Copy)]
+enum Change<'a> {
+    /// It gives way to a part of the step with this number. An earlier step may have put the third there.
+    Put(usize, Source<'a>, Option<&'a Tagged>),
+    Remove(Leftover),
+}
+
 impl Installer<'_> {
     pub fn run(&self) -> io::Result<Installed> {
         let Installer { objects, version, plan, .. } = self;
@@ -59,7 +67,6 @@ impl Installer<'_> {
         // An upload copies only to a free name.
         let width =
             |are_free: bool| if copies || (are_free && self.copies_by_uploads()) { objects.width() } else { relayed };
-        let remove = |suffixes: Vec<&String>| each(objects.width(), suffixes, |suffix| self.replace(suffix, None));
 
         let mut displaced = plan.replaced.clone();
         displaced.retain(|suffix, file| file.size > 0 && !plan.strays.contains(suffix));
@@ -67,19 +74,23 @@ impl Installer<'_> {
         let keep = |&(suffix, file): &(&String, &Tagged)| {
             Ok(self.keep(suffix, file.size, &layout.kept(version.displaces()))?.map(|kept| (suffix.clone(), kept)))
         };
-        let kept = each(width(true), &displaced, keep)?.into_iter().flatten().collect();
-        let (indexes, others) = plan.remove_first.iter().partition(|suffix| zarr::is_index(suffix));
-        remove(indexes)?;
-        remove(others)?;
+        let kept: Files = each(width(true), &displaced, keep)?.into_iter().flatten().collect();
+        self.remove(plan.remove_first.iter().collect(), Leftover::Nothing)?;
 
+        let names = plan.steps.iter().flat_map(|step| step.parts.keys().map(|it| zarr::name_at_out(it, &step.renamed)));
+        let gone = BTreeSet::from_iter(names.chain(plan.placed.keys().chain(&plan.remove_first).cloned()));
+        let (mut metadata, chunks) =
+            displaced.keys().chain(&plan.strays).filter(|it| !gone.contains(*it)).partition(|it| files::is_json(it));
         let mut installed = plan.placed.clone();
-        for step in &plan.steps {
+        for (number, step) in plan.steps.iter().enumerate() {
+            if step.follows_removals {
+                self.remove(std::mem::take(&mut metadata), Leftover::Nothing)?;
+            }
             let staged = layout.staged(version.draft, &step.source);
             let put = |&(suffix, &size): &(&String, &u64)| {
-                let name = zarr::name_at_out(suffix, &step.renamed);
-                Ok(self
-                    .replace(&name, Some((&suffixed(&staged, suffix), size)))?
-                    .map(|tag| (name, Tagged { size, tag })))
+                let (name, part) = (zarr::name_at_out(suffix, &step.renamed), suffixed(&staged, suffix));
+                let tag = self.replace(&name, Change::Put(number, (&part, size), installed.get(&name)))?;
+                Ok(tag.map(|tag| (name, Tagged { size, tag })))
             };
             let is_free =
                 |(suffix, _): &(&String, &u64)| !plan.replaced.contains_key(&zarr::name_at_out(suffix, &step.renamed));
@@ -91,12 +102,28 @@ impl Installer<'_> {
             )?;
             installed.extend(free.into_iter().chain(taken).flatten());
         }
-        let gone: BTreeSet<_> = installed.keys().chain(&plan.remove_first).collect();
-        let (metadata, chunks) =
-            displaced.keys().chain(&plan.strays).filter(|it| !gone.contains(it)).partition(|it| files::is_json(it));
-        remove(metadata)?;
-        remove(chunks)?;
+        self.remove(metadata, Leftover::Nothing)?;
+        self.remove(chunks, Leftover::Tombstone)?;
+
+        // The commit has recorded what was at OUT then, and the copies are of what was there later.
+        displaced.retain(|suffix, _| kept.contains_key(suffix));
+        if displaced != kept && self.has_met_an_edit()? {
+            displaced.clone_from(&kept);
+        }
         Ok(Installed { stamps: Some(files::stamps(&installed)), displaced, kept })
+    }
+
+    /// Whether any installer of this version has had to set aside what the commit had not recorded.
+    fn has_met_an_edit(&self) -> io::Result<bool> {
+        let (id, names) = (self.version.displaces(), self.objects.entries(&self.objects.layout.all_kept())?);
+        Ok(names.iter().any(|name| number_in(name) == Some(id.version) && *name != id.to_string()))
+    }
+
+    fn remove(&self, suffixes: Vec<&String>, leftover: Leftover) -> io::Result<()> {
+        zarr::RANKS.into_iter().rev().try_for_each(|rank| {
+            let suffixes = suffixes.iter().filter(|suffix| zarr::rank(suffix) == rank);
+            each(self.objects.width(), suffixes, |suffix| self.replace(suffix, Change::Remove(leftover))).map(drop)
+        })
     }
 
     fn copies_by_uploads(&self) -> bool {
@@ -121,13 +148,16 @@ impl Installer<'_> {
         Err(io::Error::other(format!("the store does not confirm the copy of {object}")))
     }
 
-    /// Puts a part at OUT and gives its tag there, or without one removes the object.
-    fn replace(&self, suffix: &str, part: Option<Source>) -> io::Result<Option<String>> {
-        let Objects { bucket, layout, .. } = self.objects;
+    /// Gives the tag that a part has at OUT, unless another installer has gone on to a later one.
+    fn replace(&self, suffix: &str, change: Change) -> io::Result<Option<String>> {
+        let layout = &self.objects.layout;
         let object = suffixed(&layout.out, suffix);
-        let is_removed = part.is_some() && self.plan.remove_first.iter().any(|it| it == suffix);
         let recorded = self.plan.replaced.get(suffix);
-        let mut expected = recorded.filter(|_| !is_removed).cloned();
+        let (is_removed, earlier) = match change {
+            Change::Put(.., earlier) => (self.plan.remove_first.iter().any(|it| it == suffix), earlier),
+            Change::Remove(_) => (false, None),
+        };
+        let mut expected = earlier.or(recorded.filter(|_| !is_removed)).cloned();
         // The old chunks in the version's own arrays are signed, also when they are brought back, and so is all metadata.
         let array =
             suffix.get(..suffix.match_indices('/').nth(1).map_or(0, |(end, _)| end + 1)).filter(|it| !it.is_empty());
@@ -142,27 +172,33 @@ impl Installer<'_> {
                 true if may_return => Fence::Upload,
                 true => Fence::Condition,
             };
-            match (part, tag) {
-                (Some(part), _) => {
+            match (change, tag) {
+                (Change::Put(_, part, _), _) => {
                     if let Some(tag) = self.transfer(part, &object, tag, fence)? {
                         pulse::advance();
                         return Ok(Some(tag));
                     }
                 }
-                (None, Some(tag)) if !self.delete(suffix, tag, may_return)? => {}
-                (None, _) => return Ok(None),
+                (Change::Remove(leftover), Some(tag)) if !self.delete(suffix, tag, may_return, leftover)? => {}
+                // It has turned up since the commit.
+                (Change::Remove(_), None) if attempt == 0 => {}
+                (Change::Remove(_), _) => return Ok(None),
             }
-            expected = bucket.head(&object)?;
+            expected = self.objects.look_at(suffix)?;
             // In this order, so that what was found is no part of a later version.
             if !(self.is_pending)()? {
                 return Err(io::Error::other("another process has installed it"));
             }
             let Some(found) = expected.as_ref().filter(|&found| Some(found) != recorded) else { continue };
-            let own = self.own_part(suffix);
-            if self.is_same(part.or(own.as_ref().map(|(place, size)| (place, *size))), &object, found)? {
-                return Ok(Some(found.tag.clone()));
-            }
-            if !self.is_tombstone(suffix, found)? && !self.is_litter(suffix)? {
+            let is_notice = match (change, self.step_of(suffix, found)?) {
+                (Change::Put(own, ..), Some(step)) if step < own => true,
+                (Change::Put(own, ..), Some(step)) => return Ok((step == own).then(|| found.tag.clone())),
+                (Change::Remove(_), Some(_)) => return Ok(None),
+                (_, None) => false,
+            };
+            // Another installer may have gone on while the object was being compared.
+            let is_still_there = || Ok::<_, io::Error>(self.objects.look_at(suffix)?.as_ref() == Some(found));
+            if !is_notice && !self.is_tombstone(suffix, found)? && !self.is_litter(suffix)? && is_still_there()? {
                 let id = KeptId { key: self.key.wrapping_add(attempt as u32), ..self.version.displaces() };
                 self.keep(suffix, found.size, &layout.kept(id))?;
             }
@@ -170,17 +206,25 @@ impl Installer<'_> {
         Err(io::Error::other(format!("the store does not confirm the write of {object}")))
     }
 
-    /// The part that is to come where an object is removed first. Another installer may have put it there already.
-    fn own_part(&self, suffix: &str) -> Option<(Place, u64)> {
-        let staged = |source| suffixed(&self.objects.layout.staged(self.version.draft, source), suffix);
-        let mut steps = self.plan.steps.iter().filter(|step| step.renamed.is_empty());
-        steps.find_map(|step| Some((staged(&step.source), *step.parts.get(suffix)?)))
+    /// The number of the step that has put an object at OUT, if any installer's has.
+    fn step_of(&self, suffix: &str, found: &Tagged) -> io::Result<Option<usize>> {
+        let layout = &self.objects.layout;
+        for (number, step) in self.plan.steps.iter().enumerate() {
+            // To change the separator twice brings the first back.
+            let name = zarr::name_at_out(suffix, &step.renamed);
+            let part = suffixed(&layout.staged(self.version.draft, &step.source), &name);
+            if step.parts.get(&name) == Some(&found.size)
+                && self.is_same((&part, found.size), &suffixed(&layout.out, suffix))?
+            {
+                return Ok(Some(number));
+            }
+        }
+        Ok(None)
     }
 
-    /// Whether the object that was `found` has the bytes of a part. Tags cannot tell, since they need be no digests.
-    fn is_same(&self, part: Option<Source>, object: &Place, found: &Tagged) -> io::Result<bool> {
+    /// Whether an object has the bytes of a part. Tags cannot tell, since they need be no digests.
+    fn is_same(&self, (part, size): Source, object: &Place) -> io::Result<bool> {
         let bucket = &self.objects.bucket;
-        let Some((part, size)) = part.filter(|&(_, size)| size == found.size) else { return Ok(false) };
         for start in (0..size).step_by(WHOLE_BYTES_MAX as usize) {
             let range = Some(start..size.min(start + WHOLE_BYTES_MAX));
             if unless_unconfirmed(bucket.get(object, range.clone()).map(Some))? != Some(bucket.get(part, range)?) {
@@ -206,14 +250,14 @@ impl Installer<'_> {
     }
 
     /// Says whether the object with this tag is gone. If that tag `may_return`, the object first gets one that will not.
-    fn delete(&self, suffix: &str, tag: &str, may_return: bool) -> io::Result<bool> {
+    fn delete(&self, suffix: &str, tag: &str, may_return: bool, leftover: Leftover) -> io::Result<bool> {
         let object = suffixed(&self.objects.layout.out, suffix);
         let blank = self.blank();
         let mut tag = Some(tag.to_owned());
         if may_return {
             tag = self.upload(&object, (&mut &*blank, blank.len() as u64), tag.as_deref(), &|| Ok(true))?;
         }
-        tag.map_or(Ok(false), |tag| self.objects.delete(self.version.draft.claim, suffix, &tag))
+        tag.map_or(Ok(false), |tag| self.objects.delete(self.version.draft.claim, suffix, &tag, leftover))
     }
 
     /// Copies an object, and gives the new tag if the store has confirmed that.
@@ -225,14 +269,19 @@ impl Installer<'_> {
         fence: Fence,
     ) -> io::Result<Option<String>> {
         let objects @ Objects { bucket, .. } = self.objects;
+        // Some stores call the copy of an object that is gone a bad request.
+        let unless_gone = |copied| match unless_unconfirmed(copied) {
+            Err(_) if bucket.head(source).is_ok_and(|found| found.is_none()) => Ok(None),
+            copied => copied,
+        };
         if objects.copies(size)? && fence != Fence::Upload {
-            return unless_unconfirmed(bucket.copy(source, target, expected));
+            return unless_gone(bucket.copy(source, target, expected));
         }
         if fence == Fence::Condition && expected.is_none() && bucket.can_copy(target, size) && self.copies_by_uploads()
         {
-            return unless_unconfirmed(bucket.copy_by_upload(source, target));
+            return unless_gone(bucket.copy_by_upload(source, target));
         }
-        if size <= WHOLE_BYTES_MAX && fence == Fence::Condition {
+        if objects.conditions()?.need_puts() || (size <= WHOLE_BYTES_MAX && fence == Fence::Condition) {
             return unless_unconfirmed(
                 bucket.get(source, None).and_then(|content| bucket.put(target, content, expected)),
             );

@@ -2,20 +2,22 @@
 
 mod install;
 mod placing;
+mod plan;
 mod zarr;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::{Buf, Bytes};
-use seamline_store::{Bucket, Place, Upload};
+use seamline_store::{Bucket, Place, Tagged, Upload};
 
 use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
 use crate::layout::{Layout, STAGED, suffixed};
 use crate::nonce;
 use crate::state::{DraftId, Position, Stamps, Version};
 use crate::storage::{
-    Detail, Installed, IsPending, Obstacle, Placing, Plan, Staging, Step, Storage, each, unless_absent,
+    Detail, Installed, IsPending, Leftover, Obstacle, Placing, Plan, Staging, Step, Storage, both, each, unless_absent,
 };
 
 /// A larger object is sent and read in parts.
@@ -30,6 +32,9 @@ const UPLOADS: &str = "uploads/";
 /// A sidecar that says nothing.
 const BLANK: &str = "<PAMDataset/>\n";
 
+/// A [tombstone](Leftover::Tombstone). GDAL would take an empty one for nodata.
+const REPLACED: &str = "\0\0gone\0\0A later version has replaced this chunk: open the map anew.\n";
+
 /// How gzip's header begins, and where it has a time that no reader heeds: RFC 1952, section 2.3.
 const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
 const TIME: std::ops::Range<usize> = 4..8;
@@ -43,6 +48,15 @@ struct Conditions {
     on_puts: bool,
     on_copies: bool,
     on_deletions: bool,
+    /// It is tried only where uploads must take the place of copies.
+    on_uploads: bool,
+}
+
+impl Conditions {
+    /// Where only a put can be refused, it is better that one comes late to a free name than that a file is lost.
+    fn need_puts(self) -> bool {
+        self.on_puts && !self.on_uploads
+    }
 }
 
 pub(crate) struct Objects {
@@ -50,6 +64,8 @@ pub(crate) struct Objects {
     bucket: Arc<dyn Bucket>,
     conditions: OnceLock<Conditions>,
     copies_by_uploads: OnceLock<bool>,
+    /// The tags of the objects that have turned out to be tombstones.
+    tombstones: Mutex<BTreeSet<String>>,
 }
 
 /// Reads an object from its start to its end.
@@ -73,7 +89,13 @@ impl Read for Download<'_> {
 
 impl Objects {
     pub fn new(layout: Layout, bucket: Arc<dyn Bucket>) -> Objects {
-        Objects { layout, bucket, conditions: OnceLock::new(), copies_by_uploads: OnceLock::new() }
+        Objects {
+            layout,
+            bucket,
+            conditions: OnceLock::new(),
+            copies_by_uploads: OnceLock::new(),
+            tombstones: Mutex::default(),
+        }
     }
 
     /// Tries each kind of request with a condition that does not hold. The objects for that stay, so that it takes
@@ -101,11 +123,48 @@ impl Objects {
             refused = each(self.width(), 0..4, is_refused)?;
         }
         let on_puts = refused[0] && refused[1];
-        Ok(*self.conditions.get_or_init(|| Conditions {
-            on_puts,
-            on_copies: on_puts && refused[2],
-            on_deletions: refused[3],
-        }))
+        let on_copies = on_puts && refused[2];
+        let upload = |expected: &Option<&str>| bucket.upload(put, (&mut &b"probe"[..], 5), *expected, &|_| Ok(()));
+        let on_uploads = on_copies || (on_puts && each(self.width(), [None, Some(NO_TAG)], upload)? == [None, None]);
+        Ok(*self.conditions.get_or_init(|| Conditions { on_puts, on_copies, on_deletions: refused[3], on_uploads }))
+    }
+
+    /// One of the objects at OUT.
+    fn look_at(&self, suffix: &str) -> io::Result<Option<Tagged>> {
+        Ok(self.look_at_each([suffix])?.remove(suffix))
+    }
+
+    fn look_at_each<'a>(&self, suffixes: impl IntoIterator<Item = &'a str> + Clone) -> io::Result<Files> {
+        let head =
+            |&it: &&str| Ok(self.bucket.head(&suffixed(&self.layout.out, it))?.map(|file| (it.to_owned(), file)));
+        self.with_empty_tombstones(|| {
+            with_tags(each(self.width(), suffixes.clone(), head)?.into_iter().flatten().collect())
+        })
+    }
+
+    /// Looks at some objects at OUT, and gives the tombstones among them a size of 0, since they hold nothing to lose.
+    fn with_empty_tombstones(&self, look: impl Fn() -> io::Result<Files>) -> io::Result<Files> {
+        let has_the_size = |file: &Tagged| file.size == REPLACED.len() as u64 && self.layout.is_zarr();
+        // The content is that of the tag only if the object still has that afterwards.
+        let learn = |&(tag, suffix): &(&String, &String)| {
+            let object = suffixed(&self.layout.out, suffix);
+            let is_one = self.read(&object)?.is_some_and(|content| content == REPLACED);
+            let is_unchanged = self.bucket.head(&object)?.is_some_and(|it| it.tag == *tag);
+            self.tombstones.lock().unwrap().extend((is_one && is_unchanged).then(|| tag.clone()));
+            Ok(is_unchanged)
+        };
+        for _ in 0..install::TRIES {
+            let mut found = look()?;
+            let mut unknown =
+                BTreeMap::from_iter(found.iter().filter(|it| has_the_size(it.1)).map(|it| (&it.1.tag, it.0)));
+            unknown.retain(|&tag, _| !self.tombstones.lock().unwrap().contains(tag));
+            if !each(self.width(), unknown, learn)?.contains(&false) {
+                let known = self.tombstones.lock().unwrap();
+                found.values_mut().filter(|it| has_the_size(it) && known.contains(&it.tag)).for_each(|it| it.size = 0);
+                return Ok(found);
+            }
+        }
+        Err(io::Error::other("another writer keeps changing it"))
     }
 
     /// Whether the store can be left to copy an object. Otherwise that passes through this process.
@@ -161,22 +220,26 @@ impl Objects {
     }
 
     /// The number of the claim in this log under which a chunk at OUT has been [signed](Storage::sign). For anybody
-    /// else's chunk it is any number, or none.
+    /// else's chunk it is any number, or none. For one that has become a tombstone meanwhile it is 0.
     fn signer(&self, log: u32, suffix: &str) -> io::Result<Option<u64>> {
         let head = match self.bucket.get(&suffixed(&self.layout.out, suffix), Some(0..TIME.end as u64)) {
             // A store refuses any range of an object that has been emptied meanwhile.
             Err(error) if error.kind() == ErrorKind::Unsupported => None,
             head => unless_absent(head)?,
         };
+        if head.as_deref() == Some(&REPLACED.as_bytes()[..TIME.end]) {
+            return Ok(Some(0));
+        }
         let signature = head.filter(|it| it.starts_with(&GZIP)).and_then(|it| it.get(TIME)?.try_into().ok());
         Ok(signature.map(|it| u32::from_le_bytes(it).wrapping_sub(log).into()))
     }
 
     /// Deletes an object at OUT whose tag will not return, or else empties it. Says whether it had that tag.
-    fn delete(&self, claim: Position, suffix: &str, tag: &str) -> io::Result<bool> {
+    fn delete(&self, claim: Position, suffix: &str, tag: &str, leftover: Leftover) -> io::Result<bool> {
         let object = suffixed(&self.layout.out, suffix);
+        let must_stay = leftover == Leftover::Tombstone && zarr::array_of(suffix).is_some();
         match tombstone(suffix) {
-            Some(blank) if !self.conditions()?.on_deletions => {
+            Some(blank) if must_stay || !self.conditions()?.on_deletions => {
                 let blank = self.sign(DraftId { claim, ..DraftId::default() }, blank);
                 Ok(unless_unconfirmed(self.bucket.put(&object, blank, Some(tag)))?.is_some())
             }
@@ -206,10 +269,21 @@ fn unless_unconfirmed<T>(outcome: io::Result<Option<T>>) -> io::Result<Option<T>
     )
 }
 
+/// Without its tag, an object cannot be told from an edit of the same size.
+fn with_tags(found: Files) -> io::Result<Files> {
+    if found.values().any(|file| file.size > 0 && file.tag.is_empty()) {
+        return Err(io::Error::other("the store gives no ETags"));
+    }
+    Ok(found)
+}
+
 /// What can take the place of a file that cannot be deleted safely, if anything can.
 fn tombstone(suffix: &str) -> Option<Bytes> {
     if suffix.ends_with(AUXILIARY) {
         return Some(BLANK.into());
+    }
+    if zarr::array_of(suffix).is_some() {
+        return Some(REPLACED.into());
     }
     (!files::is_json(suffix) && !SIDECARS.contains(&suffix)).then(Bytes::new)
 }
@@ -236,23 +310,26 @@ impl Storage for Objects {
     }
 
     fn files(&self, folder: &Place, _: Detail) -> io::Result<Files> {
-        Ok(self.bucket.list(folder)?.into_iter().map(|(path, file)| (format!("/{path}"), file)).collect())
+        with_tags(self.bucket.list(folder)?.into_iter().map(|(path, file)| (format!("/{path}"), file)).collect())
     }
 
     fn map(&self, map: &Place, detail: Detail) -> io::Result<Files> {
-        if self.layout.is_zarr() {
-            return self.files(map, detail);
-        }
+        let is_zarr = self.layout.is_zarr();
         // A kept map has a folder to itself, while OUT may have millions of neighbours.
         if *map != self.layout.out {
             let (name, found) = (map.file_name(), self.bucket.list(&map.parent())?);
-            let suffix = |path: &str| {
-                path.strip_prefix(&name).filter(|it| it.is_empty() || SIDECARS.contains(it)).map(String::from)
-            };
+            let is_its_own =
+                |it: &&str| SIDECARS.contains(it) || if is_zarr { it.starts_with('/') } else { it.is_empty() };
+            let suffix = |path: &str| path.strip_prefix(&name).filter(is_its_own).map(String::from);
             return Ok(found.into_iter().filter_map(|(path, file)| Some((suffix(&path)?, file))).collect());
         }
-        let head = |&suffix: &&str| Ok(self.bucket.head(&suffixed(map, suffix))?.map(|file| (suffix.to_owned(), file)));
-        Ok(each(self.width(), SIDECARS.into_iter().chain([""]), head)?.into_iter().flatten().collect())
+        if !is_zarr {
+            return self.look_at_each(SIDECARS.into_iter().chain([""]));
+        }
+        let inner = || self.with_empty_tombstones(|| self.files(map, detail));
+        let (mut found, sidecars) = both(self.width(), inner, || self.look_at_each(SIDECARS))?;
+        found.extend(sidecars);
+        Ok(found)
     }
 
     fn make_folder(&self, _: &Place, _: &str) -> io::Result<()> {
@@ -260,8 +337,13 @@ impl Storage for Objects {
     }
 
     fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<()> {
-        // Two versions of a single file may have one tag.
-        self.stage(draft, part, (content, size), part.file_name() == STAGED)
+        // Two versions of a single file or of a sidecar may have one tag.
+        self.stage(
+            draft,
+            part,
+            (content, size),
+            part.file_name().strip_prefix(STAGED).is_some_and(|it| it.is_empty() || SIDECARS.contains(&it)),
+        )
     }
 
     fn sign(&self, DraftId { claim, .. }: DraftId, content: Bytes) -> Bytes {
@@ -297,7 +379,7 @@ impl Storage for Objects {
         self.bucket.delete_all(folder, &notes)
     }
 
-    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()> {
+    fn remove(&self, map: &Place, suffixes: &[String], _: &Place) -> io::Result<()> {
         let paths: Vec<_> = suffixes.iter().map(|suffix| map.file_name() + suffix).collect();
         self.bucket.delete_all(&map.parent(), &paths)
     }
@@ -310,66 +392,36 @@ impl Storage for Objects {
         let must_go =
             |suffix: &String| tombstone(suffix).is_none() && (is_another_grid || !metadata.contains_key(suffix));
         let obstacles = [
-            (!conditions.on_puts, Obstacle::IgnoresConditions),
+            (!conditions.on_uploads, Obstacle::IgnoresConditions),
             (!conditions.on_deletions && found.keys().any(must_go), Obstacle::CannotDelete),
             (is_another_grid, Obstacle::AnotherGrid),
         ];
         Ok(obstacles.into_iter().filter_map(|(is_there, obstacle)| is_there.then_some(obstacle)).collect())
     }
 
-    fn plan(
-        &self,
-        Staging { draft, mut parts, metadata, found, is_first, placed, has_late_placers, .. }: Staging,
-    ) -> io::Result<(Plan, Option<Stamps>)> {
-        let (old, mut metadata) = (self.old_metadata(found, metadata)?, metadata.clone());
-        let is_alike = zarr::is_alike(&old, &metadata);
-        for (gaps, blank) in zarr::gaps_to_fill(&parts.parts, &metadata, (found, &old), [is_first, has_late_placers]) {
-            let (staged, blank) = (self.layout.staged(draft, &parts.source), self.sign(draft, blank));
-            each(self.width(), &gaps, |suffix| self.bucket.put(&suffixed(&staged, suffix), blank.clone(), None))?;
-            parts.parts.extend(gaps.into_iter().map(|suffix| (suffix, blank.len() as u64)));
-        }
-        if is_alike || !placed.own.is_empty() {
-            parts.renamed = zarr::take_free_names(&old, &mut metadata);
-        }
-        let (mut replaced, mut in_use, mut strays) = (found.clone(), Files::new(), placed.litter);
-        for (part, suffix) in placed.own {
-            if zarr::name_at_out(&part, &parts.renamed) != suffix {
-                return Err(io::Error::other("another program has changed it while the new version was written"));
-            } else if parts.parts.remove(&part).is_some() {
-                in_use.extend(replaced.remove_entry(&suffix));
-            } else {
-                strays.insert(suffix);
-            }
-        }
-        strays.retain(|suffix| found[suffix].size > 0);
-        // No map ever lies beside the sidecar of another. If the two have the same, the map is never without it.
-        let text =
-            |metadata: &Metadata, suffix: &str| metadata.get(suffix).map(|it| it.slice(..it.trim_ascii_end().len()));
-        let is_misleading = |suffix: &&String| match SIDECARS.contains(&suffix.as_str()) {
-            true => !old.contains_key(*suffix) || text(&old, suffix) != text(&metadata, suffix),
-            false => files::is_json(suffix) && !is_alike,
-        };
-        let remove_first: Vec<_> = found.keys().filter(is_misleading).cloned().collect();
+    fn plan(&self, staging: Staging) -> io::Result<(Plan, Option<Stamps>)> {
+        Ok((self.make_plan(staging)?, None))
+    }
 
-        let source = nonce();
-        let staged = self.layout.staged(draft, &source);
-        let stage = |&(suffix, content): &(&String, &Bytes)| {
-            let content = self.sign(draft, content.clone());
-            let takes_a_free_name = !found.contains_key(suffix) || remove_first.contains(suffix);
-            self.stage(draft, &suffixed(&staged, suffix), (&mut &*content, content.len() as u64), takes_a_free_name)?;
-            Ok((suffix.clone(), content.len() as u64))
-        };
-        let (last, others) = each(self.width(), &metadata, stage)?.into_iter().partition(|(it, _)| zarr::is_index(it));
-        let mut steps = vec![parts];
-        steps.extend([others, last].map(|parts| Step { source: source.clone(), parts, renamed: Vec::new() }));
-        steps.retain(|step| !step.parts.is_empty());
-        let unread = files::essential(&replaced).map(|(suffix, _)| suffix);
-        let unread = Vec::from_iter(unread.filter(|&suffix| !strays.contains(suffix) && zarr::is_unread(suffix, &old)));
-        let if_earlier = |&suffix: &&String| {
-            Ok(self.signer(draft.claim.log, suffix)?.filter(|&it| it < draft.claim.number).map(|_| suffix.clone()))
-        };
-        strays.extend(each(self.width(), unread, if_earlier)?.into_iter().flatten());
-        Ok((Plan { replaced, strays, remove_first, steps, placed: in_use, ..Plan::default() }, None))
+    fn catch_up(&self, mut plan: Arc<Plan>) -> io::Result<Arc<Plan>> {
+        let size_of_part = |suffix: &str| plan.steps.iter().rev().find_map(|step| step.parts.get(suffix).copied());
+        let mut added = self.look_at_each(SIDECARS)?;
+        added.retain(|suffix, _| !plan.replaced.contains_key(suffix) && size_of_part(suffix).is_none());
+        // In this order, since what was added once the new map showed is that one's.
+        let index = if self.layout.is_zarr() { zarr::CONSOLIDATED } else { "" };
+        let is_old =
+            |found: Tagged| plan.replaced.get(index) == Some(&found) || size_of_part(index) != Some(found.size);
+        if added.is_empty() || !self.look_at(index)?.is_none_or(is_old) {
+            return Ok(plan);
+        }
+        for suffix in added.into_keys() {
+            if tombstone(&suffix).is_none() && !self.conditions()?.on_deletions {
+                let sidecar = suffixed(&self.layout.out, &suffix);
+                return Err(io::Error::other(format!("this store cannot delete {sidecar} safely; remove that first")));
+            }
+            Arc::make_mut(&mut plan).remove_first.push(suffix);
+        }
+        Ok(plan)
     }
 
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {

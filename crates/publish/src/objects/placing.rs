@@ -10,7 +10,7 @@ use super::{Objects, zarr};
 use crate::files::{self, Files, Metadata};
 use crate::layout::suffixed;
 use crate::state::{Position, State};
-use crate::storage::{Detail, FreeNames, Placed, Placing, Storage, each, unless_absent};
+use crate::storage::{Detail, FreeNames, Leftover, Placed, Placing, Storage, each, unless_absent};
 
 impl Objects {
     /// Those of some suffixes that name a chunk where no reader of these files looks, and the arrays' metadata.
@@ -31,18 +31,19 @@ impl Placing for Objects {
         }
         let renamed = zarr::take_free_names(&old, &mut metadata.clone());
         let is_free = !self.unread(shown, vec![&zarr::name_at_out(chunk, &renamed)])?.0.is_empty();
-        let are_emptied = !renamed.is_empty() && !self.conditions()?.on_deletions;
+        let are_emptied = !renamed.is_empty();
         Ok(is_free.then_some(FreeNames { renamed, are_emptied }))
     }
 
     fn place(&self, names: &FreeNames, suffix: &str, content: Bytes) -> io::Result<Option<Tagged>> {
-        let object = suffixed(&self.layout.out, &zarr::name_at_out(suffix, &names.renamed));
+        let name = zarr::name_at_out(suffix, &names.renamed);
+        let object = suffixed(&self.layout.out, &name);
         let put = |expected: Option<&str>| {
             Ok::<_, io::Error>(unless_absent(self.bucket.put(&object, content.clone(), expected))?.flatten())
         };
         let mut tag = if names.are_emptied { None } else { put(None)? };
         if tag.is_none() {
-            tag = match self.bucket.head(&object)? {
+            tag = match self.look_at(&name)? {
                 Some(Tagged { size: 1.., .. }) => None,
                 found => put(found.as_ref().map(|emptied| &*emptied.tag))?,
             };
@@ -63,26 +64,28 @@ impl Placing for Objects {
             let is_usable = zarr::dotted(suffix) == suffix || zarr::is_unread(suffix, &arrays);
             if is_usable && writer.is_some_and(|(own, _)| signer == Some(own)) {
                 placed.own.insert(zarr::dotted(suffix), suffix.into());
-            } else if found[suffix].size == 0 || signer.is_some_and(|claim| state.placers.contains(&claim)) {
+            } else if found[suffix].size == 0
+                || signer.is_some_and(|claim| claim == 0 || state.placers.contains(&claim))
+            {
                 placed.litter.insert(suffix.into());
             }
         }
         Ok(placed)
     }
 
-    fn unplace(&self, claim: Position) -> io::Result<()> {
+    fn unplace(&self, claim: Position, leftover: Leftover) -> io::Result<()> {
         let found = self.map(&self.layout.out, Detail::Tags)?;
         let (unread, _) = self.unread(&found, files::essential(&found).map(|(suffix, _)| &**suffix).collect())?;
         let remove = |&suffix: &&str| {
             Ok(self.signer(claim.log, suffix)? == Some(claim.number)
-                && self.delete(claim, suffix, &found[suffix].tag)?)
+                && self.delete(claim, suffix, &found[suffix].tag, leftover)?)
         };
         each(self.width(), unread, remove).map(drop)
     }
 
-    fn take_back(&self, claim: Position, names: &FreeNames, receipts: &Files) -> io::Result<()> {
+    fn take_back(&self, claim: Position, names: &FreeNames, receipts: &Files, leftover: Leftover) -> io::Result<()> {
         let remove = |(suffix, file): &(&String, &Tagged)| {
-            self.delete(claim, &zarr::name_at_out(suffix, &names.renamed), &file.tag)
+            self.delete(claim, &zarr::name_at_out(suffix, &names.renamed), &file.tag, leftover)
         };
         each(self.width(), receipts, remove).map(drop)
     }

@@ -114,12 +114,18 @@ impl MapDraft {
         }
         if terms.writer.rights != Rights::Any
             && occupant.version.is_none()
-            && !access::inspect_output(|| is_made_by(&RELEASES_WITHOUT_LOGS, log.place(), self.output.format))
-                .map_err(|why| log.failed(std::io::Error::other(why)))?
+            && !access::inspect_output(|| {
+                has_in_its_provenance(&RELEASES_WITHOUT_LOGS, log.place(), self.output.format)
+            })
+            .map_err(|why| log.failed(std::io::Error::other(why)))?
         {
             let fix = "name another output, remove the file, or ask an operator to run the job";
             return Err(log.unusable(format_args!("it is there already, and the cluster has not published it; {fix}")));
         }
+        self.draft.check_owner(occupant, |digests| {
+            let found = access::inspect_output(|| has_in_its_provenance(digests, log.place(), self.output.format));
+            found.map_err(|why| log.failed(std::io::Error::other(why)))
+        })?;
         match access::inspect_output(|| self.own_map(occupant)).map_err(|why| log.failed(std::io::Error::other(why)))? {
             None => Err(foreign(log, terms.writer.rights)),
             Some(old) if !terms.overwrite && Extent::of(&self.output.product).is_part_of(&old, is_window) => {
@@ -150,7 +156,8 @@ impl MapDraft {
 }
 
 /// The same refusal for the rasters that are written as plain files: a picture of labels, and annotations of one band.
-pub fn check_plain_occupant(Draft { log, terms, .. }: &Draft, occupant: &Occupant) -> Result<(), OutputError> {
+pub fn check_plain_occupant(draft @ Draft { log, terms, .. }: &Draft, occupant: &Occupant) -> Result<(), OutputError> {
+    draft.check_owner(occupant, |_| Ok(false))?;
     let name = log.place().file_name().to_ascii_lowercase();
     let is_ours = || match Format::of(&name) {
         _ if occupant.is_pending || (terms.overwrite && terms.writer.rights == Rights::Any) => Ok(true),
@@ -182,17 +189,19 @@ fn has_provenance(place: &Place, format: Format) -> Result<bool, InputError> {
 /// Whether this is a map of the release whose clusters recorded the owners themselves.
 pub fn may_have_a_recorded_owner(place: &Place) -> bool {
     let Some(format) = Format::of(&place.file_name().to_ascii_lowercase()) else { return false };
-    let found = access::inspect_output(|| is_made_by(&[RELEASE_WITH_OWNERS], place, format));
+    let found = access::inspect_output(|| has_in_its_provenance(&[RELEASE_WITH_OWNERS], place, format));
     !matches!(found, Ok(false) | Err(InputError::Changed(_)))
 }
 
-fn is_made_by(releases: &[&str], place: &Place, format: Format) -> Result<bool, InputError> {
+fn has_in_its_provenance(texts: &[&str], place: &Place, format: Format) -> Result<bool, InputError> {
     let metadata = match format {
         Format::Tiff => unless_invalid(tiff_metadata(place))?.unwrap_or_default(),
         Format::Vrt => String::from_utf8_lossy(&head(place)?).into(),
-        Format::Zarr => String::from_utf8_lossy(&head(&place.join(".zattrs"))?).into(),
+        Format::Zarr => {
+            String::from_utf8_lossy(&[head(&place.join(".zattrs"))?, head(&place.join(".zmetadata"))?].concat()).into()
+        }
     };
-    Ok(releases.iter().any(|release| metadata.contains(release)))
+    Ok(texts.iter().any(|text| metadata.contains(text)))
 }
 
 fn head(place: &Place) -> Result<Vec<u8>, InputError> {

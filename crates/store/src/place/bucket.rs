@@ -11,8 +11,8 @@ use object_store::{Error, ObjectMeta, ObjectStoreExt, PutResult};
 use seamline_io::pulse;
 
 use super::Place;
-use super::remote::Remote;
-use super::store::{ANSWER, IF_GENERATION, IF_MATCH, Use, connect, connect_for_parts};
+use super::remote::{Remote, describe};
+use super::store::{ANSWER, AS_DELETION, IF_GENERATION, IF_MATCH, Use, connect, connect_for_parts};
 
 /// An upload's parts are all of one size, as some stores demand, and are this large unless there would be too many.
 const PART_BYTES_MIN: u64 = 8 << 20;
@@ -217,7 +217,12 @@ impl Bucket for Cloud {
     fn delete(&self, object: &Place, expected: &str) -> io::Result<bool> {
         let remote = to_write(object)?;
         let store = connect(&remote.site, Use::DeleteSingly)?;
-        let delete = |it: Remote| async move { unless_gone(store.delete(&it.key).await) };
+        let delete = |it: Remote| async move {
+            match it.site.starts_with("az:") {
+                true => unless_gone(AS_DELETION.scope((), store.head(&it.key)).await),
+                false => unless_gone(store.delete(&it.key).await),
+            }
+        };
         Ok(conditionally(&remote, Some(expected), delete)?.is_some())
     }
 
@@ -233,7 +238,7 @@ fn to_write(object: &Place) -> io::Result<Remote> {
 }
 
 pub(super) fn head(remote: &Remote) -> io::Result<Option<ObjectMeta>> {
-    match remote.run(|it| async move { it.store.head(&it.key).await }) {
+    match remote.run(|it| async move { describe(&*it.store, &it.key).await }) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         found => found.map(Some),
     }

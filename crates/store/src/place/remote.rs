@@ -214,7 +214,7 @@ impl Remote {
     pub fn look_at(&self, names: Vec<String>) -> io::Result<Vec<ListedFile>> {
         let keys: Vec<_> = names.iter().map(|name| self.child(name)).collect();
         let look = |store: Arc<dyn ObjectStore>, key: object_store::Result<Key>| async move {
-            match store.head(&key?).await {
+            match describe(&*store, &key?).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => found.map(Some),
             }
@@ -240,6 +240,12 @@ impl Remote {
     pub fn child(&self, name: &str) -> object_store::Result<Key> {
         Ok(Key::parse(format!("{}/{name}", self.key))?)
     }
+}
+
+/// An object's size and version. The answer to a HEAD need have no length, so a size of 0 calls for a second look.
+pub(super) async fn describe(store: &dyn ObjectStore, key: &Key) -> object_store::Result<ObjectMeta> {
+    let found = store.head(key).await?;
+    if found.size > 0 { Ok(found) } else { Ok(store.get(key).await?.meta) }
 }
 
 /// A store's complaint may quote the key's name, the session's token and the signature, so only its code is kept.

@@ -15,7 +15,7 @@ use object_store::list::PaginatedListStore;
 use object_store::multipart::MultipartStore;
 
 use crate::environment::variable;
-pub(super) use crate::transport::{ANSWER, IF_GENERATION, IF_MATCH, root_cause};
+pub(super) use crate::transport::{ANSWER, AS_DELETION, IF_GENERATION, IF_MATCH, root_cause};
 use crate::transport::{Connector, Keys, retries};
 use crate::wire::Wire;
 use crate::{aws, azure, google};

@@ -1,5 +1,7 @@
 //! One writer's way from its claim to its commit.
 
+mod owner;
+
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -56,19 +58,30 @@ pub struct Terms {
 }
 
 /// A file of a version.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Part {
     /// OUT itself, if that is a file.
     File,
     /// The file at this path in OUT, if that is a folder.
     Inner(String),
+    /// The overviews or the mask with this suffix.
+    Sidecar(String),
     /// One that stays where it is written, at this path in the version's own [`Folder`].
     InPlace(Area, String),
 }
 
 impl Part {
+    /// What its name adds to that of OUT, or of its own folder.
+    pub(crate) fn suffix(&self) -> String {
+        match self {
+            Part::File => String::new(),
+            Part::Sidecar(suffix) => suffix.clone(),
+            Part::Inner(path) | Part::InPlace(_, path) => format!("/{path}"),
+        }
+    }
+
     fn inner_suffix(&self) -> Option<String> {
-        if let Part::Inner(path) = self { Some(format!("/{path}")) } else { None }
+        matches!(self, Part::Inner(_)).then(|| self.suffix())
     }
 
     /// Its suffix at OUT, if it has been placed there.
@@ -78,22 +91,37 @@ impl Part {
 }
 
 /// What a commit publishes.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Contents {
     /// All the parts that were to be [put](Draft::put). The commit fails unless each is there.
     pub parts: Vec<Part>,
     /// The commit writes these itself.
+    #[serde(skip)]
     pub metadata: Metadata,
     /// Folders of earlier versions that this one needs too.
     pub shared: Vec<Folder>,
     /// The number of the version that it was made from. It then replaces no other.
     pub parent: Option<u64>,
-    /// The map whose permissions it takes, if not the one at OUT.
-    pub like: Option<Place>,
+    /// The kept version of which it is a copy.
+    #[serde(skip)]
+    pub original: Option<Original>,
+    /// Whether its job ended without converging. No number of such versions lets the last other one expire.
+    pub is_provisional: bool,
+    /// What tells its files from those of other maps, even once they have been edited.
+    pub mark: Option<String>,
     /// Its only part, if that is at hand. A writer that is overtaken by these very bytes has nothing to complain of.
+    #[serde(skip)]
     pub whole: Option<File>,
     /// As in [`Version`].
     pub about: serde_json::Value,
+}
+
+/// A kept version that is being brought back.
+pub struct Original {
+    pub(crate) place: Place,
+    /// These two are as in [`Version`].
+    pub(crate) is_foreign: bool,
+    pub(crate) has_foreign_sidecar: bool,
 }
 
 /// The map that a version would replace.
@@ -125,7 +153,7 @@ pub struct Draft {
     pub terms: Terms,
     claim: Claim,
     /// The folder of the draft in which [`Part::File`] waits.
-    source: String,
+    pub(crate) source: String,
     /// Whether it may have written parts, and whether it may have appended its commit.
     has_begun: Arc<AtomicBool>,
     may_be_committed: Arc<AtomicBool>,
@@ -157,10 +185,13 @@ impl Draft {
         let probe = || storage.obstacles(&Files::new(), &Metadata::new());
         let found =
             both(storage.width(), || log.shown(tail, Detail::Sizes), probe).map_err(|cause| log.refused(cause))?;
-        self.check_replaceable(tail, &found.0, metadata, objection).or_else(|refusal| match log.with_new_placers()? {
-            Some(log) => Draft { log, ..self.clone() }.check(metadata, objection),
-            None => Err(refusal),
-        })
+        let Err(refusal) = self.check_replaceable(tail, &found.0, metadata, objection) else { return Ok(()) };
+        // It may have seen the work of a writer whom its reading of the log does not know.
+        let log = log.reread().map_err(|cause| log.refused(cause))?;
+        if log.tail.current == tail.current && log.tail.placers.is_subset(&tail.placers) {
+            return Err(refusal);
+        }
+        Draft { log, ..self.clone() }.check(metadata, objection)
     }
 
     fn check_replaceable(
@@ -195,6 +226,11 @@ impl Draft {
                     "its store ignores the conditions of a write, so nothing can be replaced there safely; \
                      remove the map first, or name another output"
                 }
+                Obstacle::Immovable(sidecar) => {
+                    let fix = "have its owner remove it, or name another output";
+                    return Err(self.log.unusable(format_args!("{sidecar} may not be moved with the old map; {fix}")));
+                }
+                Obstacle::NameTooLong => "its name leaves no room for that of its sidecar; name another output",
                 Obstacle::Protected => "it is protected against writing; name another output",
                 Obstacle::CannotDelete => {
                     "the old map has overviews, a mask or arrays that this store cannot delete safely; \
@@ -208,22 +244,6 @@ impl Draft {
             }));
         }
         Ok(())
-    }
-
-    fn check_rights(&self, state: &State, has_map: bool) -> Result<(), OutputError> {
-        let Writer { user, rights, .. } = &self.terms.writer;
-        let why = match (rights, state.current.as_ref().map(|it| &it.author.user)) {
-            (Rights::Any, _) => return Ok(()),
-            (Rights::OwnOrUnlogged, None) if has_map => return Ok(()),
-            (_, Some(owner @ Some(_))) if owner == user => return Ok(()),
-            (_, Some(Some(owner))) => format!("belongs to {owner}"),
-            _ => format!(
-                "is there already, and the cluster has not published it for {}",
-                user.as_deref().unwrap_or("you")
-            ),
-        };
-        let fix = "name another output, remove the file, or ask an operator to run the job";
-        Err(OutputError::Unusable(format!("{} {why}; {fix}", self.log.place())))
     }
 
     /// Fails if a writer that began at this position could never commit.
@@ -323,6 +343,7 @@ impl Draft {
         let layout = &self.log.layout;
         match part {
             Part::File => (layout.draft(self.id()), format!("/{}/{STAGED}", self.source)),
+            Part::Sidecar(suffix) => (layout.draft(self.id()), format!("/{}/{STAGED}{suffix}", self.source)),
             Part::Inner(path) => (layout.draft(self.id()), format!("/{SHARED}/{STAGED}/{path}")),
             Part::InPlace(area, path) => (layout.folder(*area, self.id()), format!("/{path}")),
         }
@@ -368,7 +389,7 @@ impl Draft {
                 let (looked, (standing, state)) = (Instant::now(), self.trace()?);
                 if matches!(standing, Standing::Overtaken(_)) || state.withdrawn.contains(&self.id().claim.number) {
                     let own = std::mem::take(&mut *self.receipts.lock().unwrap());
-                    self.log.take_back(&self.claim, own);
+                    self.log.take_back(&state, &self.claim, own);
                 }
                 self.judge(&standing).inspect_err(|_| self.discard(&state))?;
                 *open_at = Some(looked);
@@ -426,7 +447,8 @@ impl Draft {
             linked?;
         }
         let whole = Some(file.reopen().map_err(|cause| self.log.failed(cause))?);
-        Ok(Contents { parts: vec![Part::File], whole, ..Contents::default() })
+        let mark = owner::identity(&self.place_of(&Part::File));
+        Ok(Contents { parts: vec![Part::File], whole, mark, ..Contents::default() })
     }
 
     /// Says of each part whether it has been written, by any process.
@@ -514,7 +536,7 @@ impl Draft {
             return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
         }
         if let Some(folder) = self.log.incomplete(&contents.shared).map_err(failed)? {
-            return Err(self.log.unusable(format_args!("that version's pieces have been removed from {folder}")));
+            return Err(self.log.lost_pieces(&folder));
         }
         // A late installer of the last version must have nothing left to move.
         let fence = || match state.current.as_ref().map(|last| storage.discard(&layout.draft(last.draft))) {
@@ -527,6 +549,7 @@ impl Draft {
         self.check_replaceable(state, &placed.hidden_from(found.clone()), &contents.metadata, objection)?;
 
         let mut moved = Step { source: SHARED.into(), ..Step::default() };
+        let mut sidecars = Step { source: self.source.clone(), ..Step::default() };
         let mut in_place = [(Area::Pieces, Files::new()), (Area::Extras, Files::new())];
         for (part, file) in contents.parts.iter().zip(stored) {
             let Some(file) = file.or_else(|| found.get(part.name_among(&placed)?).cloned()) else {
@@ -538,22 +561,24 @@ impl Draft {
                     moved.source.clone_from(&self.source);
                     moved.parts.insert(String::new(), file.size);
                 }
+                Part::Sidecar(suffix) => drop(sidecars.parts.insert(suffix.clone(), file.size)),
                 Part::Inner(path) => drop(moved.parts.insert(format!("/{path}"), file.size)),
                 Part::InPlace(area, path) => drop(in_place[*area as usize].1.insert(format!("/{path}"), file)),
             }
         }
-        let like = contents.like.as_ref().unwrap_or(&layout.out);
+        let original = contents.original.as_ref();
         let staging = Staging {
             draft: self.id(),
             parts: moved,
             metadata: &contents.metadata,
             found: &found,
-            like,
+            original: original.map(|it| &it.place),
             is_first: state.current.is_none(),
             placed,
             has_late_placers: state.placers.len() > usize::from(state.is_placer(self.id())),
         };
         let (mut plan, stamps) = storage.plan(staging).map_err(failed)?;
+        plan.steps.extend((!sidecars.parts.is_empty()).then_some(sidecars));
         let mut folders = contents.shared.clone();
         for (area, parts) in in_place.into_iter().filter(|(_, parts)| !parts.is_empty()) {
             folders.push(Folder {
@@ -572,6 +597,10 @@ impl Draft {
             folders,
             draft: self.id(),
             stamps,
+            is_foreign: original.is_some_and(|it| it.is_foreign),
+            has_foreign_sidecar: original.is_some_and(|it| it.has_foreign_sidecar),
+            is_provisional: contents.is_provisional,
+            mark: contents.mark.clone(),
             ..Version::default()
         };
         Ok((version, plan.into()))
@@ -624,7 +653,7 @@ impl Draft {
     /// Its claim must be one that can never commit.
     fn unplace(&self, state: &State) {
         if self.claim.free_names.is_some() || state.placers.contains(&self.id().claim.number) {
-            self.log.unplace(self.id().claim);
+            self.log.unplace(state, self.id().claim);
         }
     }
 
@@ -683,7 +712,10 @@ impl Log {
             }
             // What is left costs only room, until the next commit.
             let _ = self.discard_drafts(&state, |draft| claims.contains(&draft.claim));
-            claims.iter().filter(|it| state.placers.contains(&it.number)).for_each(|&claim| self.unplace(claim));
+            claims
+                .iter()
+                .filter(|it| state.placers.contains(&it.number))
+                .for_each(|&claim| self.unplace(&state, claim));
             let is_committed = state.current.as_ref().is_some_and(|it| is_the_jobs(&it.author));
             if is_committed && state.is_pending {
                 self.settle(state).map_err(|cause| self.uninstalled(cause))?;

@@ -1,0 +1,15 @@
+# A file that took OUT's name at the last moment was lost
+
+**Who found it.** A tester who reproduced the known limits.
+
+**How it showed.** In a store that heeds only the conditions of puts, a file that came just before an upload's last request was overwritten.
+
+**The cause.** That condition was never tried.
+
+**The fix.** It is tried where uploads take the place of copies. A store that ignores it takes only new names, by a put. MinIO heeds it. To replace by puts would lose instead: the same map gets the same ETag again, and a late put then undoes a later version.
+
+**What stays open.** A file system with only plain renames has no call that fails if a file has the name. To reserve the name with an empty file does not help, since a program would write into that.
+
+**Tests.** `test_a_store_that_cannot_refuse_an_upload_replaces_nothing`.
+
+**The cost.** Eight small requests in stores that ignore the conditions of copies, and in Azure. A store that ignores this one replaces nothing, and takes no file of over 1 GiB.

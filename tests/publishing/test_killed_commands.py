@@ -1,0 +1,63 @@
+"""What a killed command leaves of its outputs."""
+
+import itertools
+import subprocess
+
+import pytest
+import rasterio
+
+import jobs
+from outputs import nights_shown
+from writers import needs_strace, traced
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def with_confidence(folder, night, name):
+    return *night.command, "-o", folder.url(name), "--confidence", folder.url("sure.tif")
+
+
+def assert_they_belong_together(folder, nights, name):
+    folder.versions(name), folder.versions("sure.tif")
+    now = folder.now()
+    [night] = set(nights_shown(now / name, nights))
+    with rasterio.open(now / "sure.tif") as confidence:
+        assert night in confidence.tags()["SEAMLINE_INPUT"]
+    return night
+
+
+@needs_strace
+def test_a_map_and_its_confidence_belong_together_once_both_are_finished(disk, nights):
+    for step in itertools.count(1):
+        jobs.output_of(disk.run(*with_confidence(disk, nights[0], "map.tif")))
+        command = traced("renameat2", f"signal=KILL:when={step}", *with_confidence(disk, nights[1], "map.tif"))
+        if subprocess.run(command, capture_output=True).returncode == 0:
+            break
+        assert_they_belong_together(disk, nights, "map.tif")
+    assert step > 8
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
+@pytest.mark.parametrize("record, night", [(5, "night0"), (6, "night1")], ids=["before its commit", "after it"])
+def test_in_a_store_the_commit_of_the_confidence_decides_for_both(store, nights, name, record, night):
+    jobs.output_of(store.run(*with_confidence(store, nights[0], name)))
+    is_fatal = lambda it: it.command == "PUT" and it.key == f".seamline/sure.tif/log/{record:08}.json"
+    assert store.kill_at(is_fatal, *with_confidence(store, nights[1], name))
+    assert assert_they_belong_together(store, nights, name) == night
+
+
+@needs_strace
+def test_a_map_that_is_made_private_before_an_install_is_finished_stays_so(disk, nights):
+    disk.publish("map.tif", nights[0])
+    (out := disk.path / "map.tif").chmod(0o644)
+    subprocess.run(meddling(disk, nights[1], renameat2="signal=KILL"), capture_output=True)
+    assert nights_shown(out, nights) == ["night0"]
+    out.chmod(0o600), disk.versions("map.tif")
+    assert nights_shown(out, nights) == ["night1"] and out.stat().st_mode & 0o777 == 0o600
+
+
+def meddling(disk, night, **calls):
+    """A command whose calls on OUT's own name go otherwise."""
+    injections = (f"--inject={call}:{how}" for call, how in calls.items())
+    strace = "strace", "-f", "-qq", "-P", disk.url("map.tif"), "--trace=" + ",".join(calls), *injections
+    return [*strace, *jobs.command(*night.command, "-o", disk.url("map.tif"))]

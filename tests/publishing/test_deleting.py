@@ -6,6 +6,7 @@ import uuid
 
 import numpy as np
 import pytest
+import rasterio.shutil
 
 import jobs
 import rasters
@@ -145,6 +146,14 @@ def test_runs_that_do_not_converge_leave_the_last_one_that_did(disk, nights):
         )
         assert "NOT CONVERGED" in jobs.output_of(hurried)
     assert disk.kept("map.tif") == {"1": "set_aside", "4": "previous", "5": "current"}
+
+
+@pytest.mark.known_bug("Q40")
+def test_a_copy_of_an_index_in_another_folder_keeps_its_pieces(disk, nights, tmp_path):
+    disk.publish("map.vrt", nights[0])
+    rasterio.shutil.copy(disk.url("map.vrt"), tmp_path / "backup.vrt", driver="VRT")
+    disk.publish("map.vrt", *nights[1:3])
+    assert holds(tmp_path / "backup.vrt", nights[0].labels)
 
 
 def test_a_version_that_has_lost_a_chunk_is_not_brought_back(folder, nights):

@@ -1,6 +1,8 @@
 """What a killed command leaves of its outputs."""
 
 import itertools
+import os
+import signal
 import subprocess
 
 import pytest
@@ -8,7 +10,7 @@ import rasterio
 
 import jobs
 from outputs import nights_shown
-from writers import needs_strace, traced
+from writers import needs_strace, started, traced
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -61,3 +63,36 @@ def meddling(disk, night, **calls):
     injections = (f"--inject={call}:{how}" for call, how in calls.items())
     strace = "strace", "-f", "-qq", "-P", disk.url("map.tif"), "--trace=" + ",".join(calls), *injections
     return [*strace, *jobs.command(*night.command, "-o", disk.url("map.tif"))]
+
+
+@needs_strace
+@pytest.mark.known_bug("Q39")
+def test_a_killed_writer_leaves_a_map_where_names_cannot_be_exchanged(disk, nights):
+    disk.publish("map.tif", nights[0])
+    subprocess.run(
+        meddling(disk, nights[1], renameat2="error=EINVAL", linkat="signal=KILL:when=2"), capture_output=True
+    )
+    assert (disk.path / "map.tif").exists()
+
+
+@pytest.mark.known_bug("Q39")
+def test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read(store, nights):
+    store.publish("map.zarr", nights[0])
+    is_fatal = lambda it: it.command == "PUT" and it.key == "map.zarr/.zattrs"
+    store.kill_at(is_fatal, *nights[1].command, "-o", store.url("map.zarr"))
+    assert all(nights_shown(store.now() / "map.zarr", nights))
+
+
+@needs_strace
+@pytest.mark.known_bug("Q38", certain=False)
+def test_a_file_that_takes_the_name_at_the_last_moment_is_kept_with_only_plain_renames(disk, nights):
+    disk.publish("map.tif", nights[0])
+    command = meddling(disk, nights[1], renameat2="error=EINVAL", linkat="error=EPERM", statx="signal=STOP")
+    written = []
+    with started(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as writer:
+        for thread in (line.partition("---")[0] for line in writer.stderr if "--- SIGSTOP" in line):
+            next(line for line in writer.stderr if f"{thread}--- stopped" in line or line.startswith("--- stopped"))
+            if not (disk.path / "map.tif").exists():
+                disk.write("map.tif", b"mine"), written.append(b"mine")
+            os.killpg(writer.pid, signal.SIGCONT)
+    assert set(written) <= set(disk.files().values())

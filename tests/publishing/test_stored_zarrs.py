@@ -1,5 +1,6 @@
 """Whoever reads a `.zarr` in a store gets one whole version or an error."""
 
+import contextlib
 import itertools
 import shutil
 import uuid
@@ -103,3 +104,13 @@ def test_a_map_that_was_saved_again_needs_no_flag_and_comes_back_with_its_gaps(s
     else:
         jobs.output_of(restoring)
         assert np.array_equal(zarr.open_array(store.now() / OUT / "labels")[:], edited)
+
+
+@pytest.mark.known_bug("P4")
+def test_a_reader_that_outlasts_two_replacements_gets_no_labels_under_other_names(store, nights):
+    store.publish(OUT, nights[0])
+    lazy = xarray.open_zarr((view := store.now()) / OUT, chunks=None)
+    store.publish(OUT, *nights[1:3])
+    shutil.rmtree(view), store.now().rename(view)
+    with contextlib.suppress(OSError):
+        assert np.array_equal(lazy.labels, nights[0].labels)

@@ -8,6 +8,6 @@
 
 **Fix.** A node that leaves may drop such a copy of a job that does not run, on the terms that a full disk has: every replica has the saved rounds and has been read, and no further round is being committed or recovered.
 
-**Test.** `a_node_whose_copies_are_ahead_of_a_paused_job_can_leave`, in the simulator. A test on real processes seldom left a copy ahead of the others, and passed without the fix.
+**Test.** `a_node_whose_copies_are_ahead_of_a_paused_job_can_leave`, in the simulator. It passes without the fix too, as did every other staging that was tried. Only the tester's own case shows the bug, in two runs of four.
 
 **Cost.** The unsaved rounds of that copy may be computed again.

@@ -99,9 +99,12 @@ def test_an_automatic_recovery_does_not_wait_for_a_member_that_never_had_a_log(u
     job = finish(cluster, "n1", "precious")
     cluster.kill(*cluster.pids)
     cluster.wipe("n4")
+    cluster.start("n1", "n2", "n3")
+    # By then each has looked for former members once. The recovery waits for n4.
+    rig.until(lambda: all(cluster.log_of(f"n{i}").count("the cluster's identity is") > 1 for i in (1, 2, 3)), "a start")
     for name in "n1", "n2", "n3":
         (cluster.disk(name) / "etcd/0123456789abcdef/data/member/wal.tmp").mkdir(parents=True)
-    cluster.start(*cluster.pids)
+    cluster.start("n4")
     all_serve(cluster, job)
 
 

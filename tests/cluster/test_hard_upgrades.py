@@ -11,7 +11,8 @@ import pytest
 import corpus
 import jobs
 import rig
-from test_stored_clusters import OldCluster
+from test_stored_clusters import OldCluster, unpack  # noqa: F401
+from vouching import finish
 
 # Owners are recorded by path, and tools/make_upgrade_corpus.py has made them here.
 ROOT = Path("/var/tmp/seamline-corpus")
@@ -53,6 +54,20 @@ def test_a_job_that_was_publishing_replaces_only_what_it_had_seen():
                 assert digest(f"{stem}.{ending}") == cluster.expected["owed.tif"]
 
 
+def test_what_a_job_had_written_before_the_upgrade_is_removed():
+    with unpacked("outputs") as cluster:
+        maps = ROOT / "outputs/maps"
+        # 0.3.0 named them by a hash of the output's name, the end of the job's id, and a random number.
+        starts = ".seamline-a90554fc-252cd101", ".seamline-ccb6eb05-2d6b7d4f", "free.vrt.pieces/da151f62"
+        pieces = [maps / f"{start}00000001" for start in starts]
+        for folder in *pieces, (others := maps / "free.vrt.pieces/0000000000000001"):
+            folder.mkdir(parents=True)
+            (folder / "unfinished").touch()
+        cluster.up(roots=())
+        assert {end_of(cluster, f"free-{ending}")["state"] for ending in ENDINGS} == {"done"}
+        assert others.exists() and not any(folder.exists() for folder in pieces)
+
+
 def test_a_map_is_not_given_to_whoever_once_had_its_name():
     def submit(user, name):
         return cluster.run_as(user, "label", "mosaic:32x32,seed=4", "--detach", "-o", ROOT / "outputs/maps" / name)
@@ -79,3 +94,26 @@ def test_an_etcd_that_lacks_only_rounds_is_not_believed():
                 cluster.check_all()
             finally:
                 etcd.kill()
+
+
+def test_a_job_gets_its_true_end_though_the_machines_that_saw_it_return_late():
+    with unpacked("missed") as cluster:
+        early = cluster.expected["early"]
+        cluster.start(*early)
+        assert cluster.recover()["recovered"]
+        later = finish(cluster, early[0], "later")
+        rig.until(lambda: cluster.count_in_logs(f"job {later} is archived"), "ended jobs to be archived")
+        cluster.ask("forget", later)
+        cluster.up(roots=())
+        rig.until(lambda: cluster.count_in_logs("is left to import") >= 6, "the imports")
+        assert sorted(it["name"] for it in cluster.jobs()) == ["before", "night"]
+        cluster.check_job(cluster.expected["jobs"]["night"])
+
+
+@pytest.mark.parametrize("release", corpus.having("own_etcd"))
+def test_the_users_own_etcd_is_converted_though_every_disk_is_new(unpack):  # noqa: F811
+    cluster = unpack("own_etcd")
+    cluster.wipe("n1", "n2", "n3")
+    cluster.start("n1", "n2", "n3")
+    assert corpus.includes(cluster.ask("user", "list"), cluster.expected["users"])
+    assert {it["name"] for it in cluster.jobs()} == cluster.expected["jobs"].keys()

@@ -10,4 +10,4 @@
 
 **The test.** `test_a_voters_log_that_gives_errors_is_named_and_read_again`.
 
-**The cost.** A node does not start while one of those small files gives errors.
+**The cost.** A node does not start while its identity or its list of etcd's members gives errors. See also [Y2](Y2-an-error-in-a-file-of-hints.md).

@@ -559,6 +559,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V10. A second `--pins` dropped the first](V10-pins-given-twice.md)
 - [V11. In `--min-area`, a group overruled its only class](V11-a-group-of-one-class.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
+- [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 import network
 import rig
 import users
@@ -25,6 +27,18 @@ def test_a_voters_log_that_gives_errors_is_named_and_read_again(up, tmp_path, mo
     faults.mend()
     rig.until(lambda: ask("jobs")[0] == 200, "a leader")
     assert cluster.identities() == identities
+
+
+@pytest.mark.parametrize(("how", "file"), [("fail", "etcd/nodes"), ("blip", "etcd/*/directory")])
+def test_a_voter_starts_despite_errors_in_its_lists_of_other_nodes(up, tmp_path, monkeypatch, how, file):
+    faults = Faults(tmp_path / "faults", monkeypatch)
+    cluster = up(3)
+    cluster.voters()
+    (path,) = rig.until(lambda: list(cluster.disk("n2").glob(file)), "the list to be saved")
+    cluster.kill(*cluster.pids)
+    faults.add(how, str(path))
+    cluster.start(*cluster.pids)
+    rig.until(lambda: users.ask(cluster.addresses()[1], cluster.token(), "GET", "jobs")[0] == 200, "it to serve")
 
 
 def test_a_node_that_has_heard_the_leader_shows_no_job_until_it_has_caught_up(folders, tmp_path):

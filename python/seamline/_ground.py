@@ -106,6 +106,20 @@ class Ground:
         areas: Array = weights(part.height) @ self._lattice_areas(part) @ weights(part.width).T
         return areas
 
+    def check_can_place(self, name: str, shapes: Array, crs: str | None, is_crs_chosen: bool) -> None:
+        """Refuses to take places on the ground for the columns and rows of a grid without a georeference."""
+        if self.is_placed or not crs or not len(shapes):
+            return
+        shapely, theirs = library("shapely"), library("pyproj").CRS(crs)
+        if theirs.is_engineering or theirs.name.startswith("Undefined"):
+            return
+        points, boxes = shapely.get_coordinates(shapes), shapely.bounds(shapes)
+        largest = (boxes[:, 2:] - boxes[:, :2]).max() or np.ptp(points, axis=0).max()
+        look_like_degrees = largest < 1 and (abs(points) <= (360, 90)).all() and (points % 0.5).any()
+        if is_crs_chosen or look_like_degrees:
+            fix = "give a file or an xarray that has one, or if it is drawn in pixels, say trust_input=True"
+            raise BadInput(f"{name} is in {theirs.name}, and {self.name} has no georeference; {fix}")
+
     def brought(self, shapes: Array, crs: str | None, margin: float = 0) -> Array:
         """Shapes of some CRS in this grid's. What lies over `margin` metres outside may be cut off, or become None."""
         pyproj = library("pyproj")

@@ -10,6 +10,7 @@ import pytest
 from playwright.sync_api import expect
 
 import jobs
+import rasters
 import rig
 import seamline
 from test_page import browser, log_in, painted  # noqa: F401
@@ -89,6 +90,14 @@ def test_a_client_outlasts_the_node_in_its_url(up):
     digest = job.result().digest
     cluster.kill(named)
     assert job.result().digest == digest
+
+
+def test_a_legend_in_a_dict_leaves_a_shared_raster_to_the_nodes(calm, tmp_path):
+    scores = rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 64, 64, 3)[1])
+    how = {"scores": "logits", "legend": {"classes": [{"name": name, "value": ord(name)} for name in "abc"]}}
+    client = seamline.Client(calm.folder)
+    assert client.estimate(scores, **how)["input_bytes"]
+    assert np.array_equal(client.submit(scores, **how).result(), seamline.label(scores, **how))
 
 
 @pytest.mark.parametrize("state", ["failed", "publishing"])

@@ -1,11 +1,14 @@
 """Updates whose inputs or maps have changed in ways that are easy to miss, and what a new map may replace."""
 
 import json
+import os
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
+import xarray
+import zarr
 
 import rasters
 
@@ -21,6 +24,18 @@ def corner_pins():
     return "--pins", rasters.write("pins.tif", np.ones((20, 20), np.uint8))
 
 
+def test_an_update_applies_pins_whose_chunks_have_one_size_and_time():
+    rasters.run(*(command := job("map.tif", 128, 1024)))
+    pins = np.full((128, 1024), 255, np.uint8)
+    pins[70:110, 900:940] = 1
+    how = {"chunks": (64, 64), "dtype": "u1", "compressors": None, "zarr_format": 2}
+    zarr.create_array("pins.zarr", shape=pins.shape, **how)[:] = pins
+    for chunk in os.scandir("pins.zarr"):
+        os.utime(chunk, (0, 1_700_000_000))
+    rasters.run(*command, "--pins", "pins.zarr", "--update")
+    assert (rasters.read("map.tif")[pins == 1] == 1).all()
+
+
 def test_an_update_sees_that_the_same_bytes_have_another_scale():
     logits = rasters.speckled(1, 100, 600, 3)[1]
     rasters.write("scores.tif", np.uint8(255 + np.rint(10 * (logits - logits.max(0)))), photometric="minisblack")
@@ -30,6 +45,16 @@ def test_an_update_sees_that_the_same_bytes_have_another_scale():
             file.scales, file.offsets = [scale] * 3, [-255 * scale] * 3
         done = rasters.run(*command, "-o", "map.tif", *how)
     assert done["bound"] >= rasters.run(*command, "-o", "fresh.tif")["score"]
+
+
+@pytest.mark.parametrize("how", ["in version 3", "in other chunks"])
+def test_a_zarr_that_was_saved_in_another_layout_is_not_updated(how):
+    rasters.run(*(command := job("map.zarr")))
+    opened = xarray.open_zarr("map.zarr", mask_and_scale=False, chunks=None).load().drop_encoding()
+    layout = {"zarr_format": 2, "encoding": {"labels": {"chunks": (20, 500)}}} if how == "in other chunks" else {}
+    opened.to_zarr("map.zarr", mode="w", **layout)
+    assert "another program has" in rasters.refusal(*command, *corner_pins(), "--update")
+    assert (zarr.open("map.zarr")["labels"][:] == opened.labels.values).all()
 
 
 def with_legend(**of_group):
@@ -46,6 +71,10 @@ def test_a_class_overrules_the_least_area_of_a_group_that_has_no_other():
     assert rasters.run(*with_legend(), "--min-area", "trees=5000")["merged_pixels"] > 0
     assert "two areas" in rasters.refusal(*with_legend(), "--min-area", "oak=0,0=5000")
     assert "no commas" in rasters.refusal(*with_legend(), "--min-area", "oak=5,000")
+
+
+def test_a_rule_on_a_group_is_refused():
+    assert "bias" in rasters.refusal(*with_legend(bias=30))
 
 
 @pytest.mark.parametrize("role", [("--pins",), ("--change-cost", 100, "--previous")])

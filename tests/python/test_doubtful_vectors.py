@@ -33,9 +33,37 @@ def test_a_flag_that_is_given_twice_is_refused(words):
     assert "multiple times" in refusal(f"{words} one {words.split()[-1]}=other -o out.tif")
 
 
+def test_a_margin_around_a_raster_is_refused():
+    rasters.write("scores.tif", LOGITS)
+    rasters.write("area.tif", np.ones((20, 20), np.uint8))
+    assert "has a margin only" in refusal("label scores.tif --scores logits --aoi area.tif --aoi-margin 9 -o map.tif")
+    with pytest.raises(seamline.BadInput, match="has a margin only"):
+        seamline.label("scores.tif", scores="logits", aoi="area.tif", aoi_margin=9)
+
+
+@pytest.mark.parametrize("metres", [0.5, 3, 9.5])
+def test_a_road_that_is_narrower_than_a_pixel_shows_all_along(metres):
+    like = rasters.write("scores.tif", LOGITS, transform=GRID)
+    road = shapely.LineString([GRID @ (5, 20.2), GRID @ (190, 27.9), GRID @ (188.4, 60)])
+    columns = np.arange(5, 190)
+    rows = np.interp(columns + 0.5, [5, 190], [20.2, 27.9]).astype(int)
+    line = seamline.rasterize(draw("line.gpkg", road), like, "line.tif", line_width=metres)
+    polygon = seamline.rasterize(draw("polygon.gpkg", road.buffer(metres / 2)), like, "polygon.tif")
+    for burnt in (line, polygon):
+        assert (rasters.read(burnt)[rows, columns] == 1).all()
+
+
 def test_a_strip_of_whole_pixels_gets_no_others():
     like, strip = rasters.write("scores.tif", LOGITS, transform=GRID), shapely.box(*GRID @ (5, 21), *GRID @ (95, 20))
     assert (rasters.read(seamline.rasterize(draw("strip.gpkg", strip), like, "strip.tif")) == 1).sum() == 90
+
+
+@pytest.mark.parametrize("ending", ["gpkg", "geojson"])
+@pytest.mark.parametrize("role", ["pins", "aoi"])
+def test_degrees_are_not_taken_for_pixels(role, ending):
+    drawn = draw(f"drawn.{ending}", shapely.box(15.0001, 37.0451, 15.0003, 37.0453), "EPSG:4326")
+    with pytest.raises(seamline.BadInput, match="has no georeference"):
+        seamline.label(LOGITS, scores="logits", **{role: drawn})
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import textwrap
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,6 +23,12 @@ def scenes(seed, side):
 
 def when_done(act):
     return lambda event: event["event"] == "done" and act()
+
+
+def test_equal_scenes_give_equal_files_of_weights():
+    for name in ("first.json", "second.json"):
+        seamline.learn(scenes(1, 32), name, **LEARNING)
+    assert Path("first.json").read_text() == Path("second.json").read_text()
 
 
 def run_beside_a_graph(side, text):

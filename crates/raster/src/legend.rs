@@ -24,6 +24,7 @@ pub struct Legend {
 
 /// An annotation with this value means one of the classes that have this name in their `group`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Group {
     name: String,
     #[serde(default, deserialize_with = "code", skip_serializing_if = "Option::is_none")]

@@ -174,6 +174,13 @@ impl GraphModel {
         Ok(GraphModel { source, role: Role::Annotated(survey) })
     }
 
+    /// Says what its weights are to record in the place of its name.
+    pub(super) fn record_source(&mut self, origin: Value) {
+        if let Role::Annotated(survey) = &mut self.role {
+            survey.record["source"] = origin;
+        }
+    }
+
     pub(crate) fn about(&self) -> About {
         let form = match &self.role {
             Role::Given => Form::Graph(self.source.header.clone()),

@@ -180,9 +180,14 @@ impl Model {
         if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
             return reading.map.scored(model, reading.purpose(temperature), reading.trust_input);
         }
-        let plain = Model::describe_plain(model, reading, goal, settings)?;
+        let mut plain = Model::describe_plain(model, reading, goal, settings)?;
         // Scenes have used the legend, an image with weights the guide, and both the kind of scores.
         let mut rest = MapReading { focus: None, ..reading.map.clone() };
+        match (&mut plain, rest.origins.remove("scenes")) {
+            (Model::Scenes(scenes), Some(origin)) => scenes.survey.record["source"] = origin,
+            (Model::Graph(graph), Some(origin)) => graph.record_source(origin),
+            _ => {}
+        }
         match plain {
             Model::Scenes(_) if reading.annotations.is_some() => {
                 (rest.legend, rest.scores, rest.guide) = (None, None, None)

@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use seamline_grid_labeling::{Total, digest_of, digest_with_holes};
 use seamline_io::{CodeTable, Finished, OutputError, Staged, access};
 use seamline_model::report::Digest;
-use seamline_model::{Label, Pixels, Rect, Shape, TileId};
+use seamline_model::{Label, Pixels, Rect, Shape};
 use seamline_publish::Parent;
 use seamline_raster::{PublishedMap, Raster, rects, side_by_side};
 
 use super::Layer;
-use super::proof::{Index, pixels_with_data};
+use super::proof::{Index, pixels_with_data, tiles_of};
 use crate::{About, Form, Task};
 
 pub(crate) enum PublishedLabels {
@@ -62,48 +62,62 @@ impl PublishedLabels {
 /// Refuses a map whose labels another program has changed. If only its bytes differ, as they do once GDAL has added
 /// statistics, all its labels are read to find out. `total` is that of its proof.
 pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threads: usize) -> Result<(), OutputError> {
-    if parent.is_as_written()? || census(parent, index, threads) == index.digests().map(|[_, it]| (it, total.pixels)) {
+    let proved = index.digests().map(|[_, it]| (it, total.pixels));
+    let finds_them = |read: Option<Reader>| read.and_then(|read| census(&read, index, threads)) == proved;
+    // An update reads and keeps the blocks as we wrote them, so the same labels in another layout will not do.
+    if parent.is_as_written()? || (finds_them(any_reader(parent, index)) && finds_them(own_reader(parent, index))) {
         return Ok(());
     }
     Err(parent.unless_replaced(OutputError::Unusable(format!(
-        "{} cannot be updated: another program has edited, replaced or removed it, so its proof no longer holds; \
+        "{} cannot be updated: another program has edited, rewritten or removed it, so its proof no longer holds; \
          give corrections as --pins, and leave out --update once. What is there is then kept as a version",
         parent.log.place()
     ))))
 }
 
-/// The digest of the labels that any reader finds at OUT, and how many pixels have one.
-fn census(parent: &Parent, index: &Index, threads: usize) -> Option<(Digest, u64)> {
-    const TILES_IN_A_RUN: u32 = 256;
-    let (name, tiling, hole) = (parent.log.place().to_string(), index.tiling(), index.map.hole(index.shape.labels));
-    let read: Box<dyn Fn(Rect) -> Option<Vec<Label>> + Sync> = if seamline_raster::is_raster(&name) {
-        let open = || Raster::describe(&name)?.open();
-        let image =
-            access::inspect_output(open).ok().filter(|it| (it.extent(), it.bands()) == (index.shape.rect(), 1))?;
-        let classes = index.map.legend.classes_by_code(index.shape.labels);
-        Box::new(move |rect| {
-            let mut pixels = Pixels::default();
-            access::inspect_output(|| image.read(rect, &mut pixels)).ok()?;
-            let label = |(&code, is_valid): (&f32, bool)| if is_valid { *classes.get(code as usize)? } else { hole };
-            pixels.values.iter().zip(pixels.valid).map(label).collect()
-        })
-    } else {
-        let labels = PublishedLabels::open(parent, index).ok()?;
-        Box::new(move |rect| labels.read(&[rect], 1).ok()?.pop())
+/// Gives the labels of each of some rectangles.
+type Reader = Box<dyn Fn(&[Rect]) -> Option<Vec<Vec<Label>>> + Sync>;
+
+fn own_reader(parent: &Parent, index: &Index) -> Option<Reader> {
+    let labels = PublishedLabels::open(parent, index).ok()?;
+    Some(Box::new(move |rects| labels.read(rects, 1).ok()))
+}
+
+/// Sees OUT as other programs do.
+fn any_reader(parent: &Parent, index: &Index) -> Option<Reader> {
+    let (name, hole) = (parent.log.place().to_string(), index.map.hole(index.shape.labels));
+    if !seamline_raster::is_raster(&name) {
+        return own_reader(parent, index);
+    }
+    let open = || Raster::describe(&name)?.open();
+    let image = access::inspect_output(open).ok().filter(|it| (it.extent(), it.bands()) == (index.shape.rect(), 1))?;
+    let classes = index.map.legend.classes_by_code(index.shape.labels);
+    let read = move |&rect: &Rect| -> Option<Vec<Label>> {
+        let mut pixels = Pixels::default();
+        access::inspect_output(|| image.read(rect, &mut pixels)).ok()?;
+        let label = |(&code, is_valid): (&f32, bool)| if is_valid { *classes.get(code as usize)? } else { hole };
+        pixels.values.iter().zip(pixels.valid).map(label).collect()
     };
+    Some(Box::new(move |rects| rects.iter().map(&read).collect()))
+}
+
+/// The digest of the labels that a reader finds, and how many pixels have one.
+fn census(read: &Reader, index: &Index, threads: usize) -> Option<(Digest, u64)> {
+    const SIDE_MAX: usize = 4096;
+    let (tiling, hole, side) = (index.tiling(), index.map.hole(index.shape.labels), index.section_side.min(SIDE_MAX));
     let add = |a: (Digest, u64), b: (Digest, u64)| (a.0.merge(b.0), a.1 + b.1);
-    let of_run = |&first: &u32| {
-        let mut rects = (first..tiling.tiles()).take(TILES_IN_A_RUN as usize).map(|tile| tiling.rect(TileId(tile)));
-        rects.try_fold(Default::default(), |sum, rect| {
-            let labels = read(rect).ok_or(())?;
-            let pixels = pixels_with_data(&labels, hole);
-            let is_merged = !index.map.min_pixels.is_empty();
-            let digest = if is_merged { digest_of(rect, &labels) } else { digest_with_holes(rect, &labels, hole) };
-            Ok::<_, ()>(add(sum, (digest, pixels.into())))
-        })
+    let of_tile = |(&rect, labels): (&Rect, Vec<Label>)| {
+        let pixels = pixels_with_data(&labels, hole);
+        let is_merged = !index.map.min_pixels.is_empty();
+        let digest = if is_merged { digest_of(rect, &labels) } else { digest_with_holes(rect, &labels, hole) };
+        (digest, u64::from(pixels))
     };
-    let firsts = Vec::from_iter((0..tiling.tiles()).step_by(TILES_IN_A_RUN as usize));
-    side_by_side(&firsts, threads, of_run).ok()?.into_iter().reduce(add)
+    let of_square = |&square: &Rect| {
+        let rects = Vec::from_iter(tiles_of(tiling, square).map(|tile| tiling.rect(tile)));
+        Ok::<_, ()>(rects.iter().zip(read(&rects).ok_or(())?).map(of_tile).fold(Default::default(), add))
+    };
+    let squares = Vec::from_iter(rects::parts(index.shape.rect(), side, side));
+    side_by_side(&squares, threads, of_square).ok()?.into_iter().reduce(add)
 }
 
 impl LabelArray {

@@ -411,6 +411,9 @@ impl Pinned {
                 let of_bytes = |stamp: &[u8]| stamp.iter().fold(0, |all, &byte| all << 8 | u64::from(byte));
                 // Two layers that have swapped their files must not look the same.
                 let stamp = found.map(|(_, stamp)| of_bytes(stamp).wrapping_mul(2 * file.layer + 1));
+                // Blocks with one stamp must have the same bytes, which files of one size and time need not.
+                let place = if with_absent { (file.row << 32) ^ file.column } else { 0 };
+                let stamp = stamp.map(|it| it ^ place.wrapping_mul(0x9e37_79b9_7f4a_7c15));
                 all.extend(grid.rect(file).intersection(grid.extent).zip(stamp.or(with_absent.then_some(0))));
             }
         }

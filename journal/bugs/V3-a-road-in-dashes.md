@@ -1,0 +1,13 @@
+# V3. A road narrower than a pixel became scattered dashes
+
+**Found by** a tester of updates and vector files.
+
+**How it showed.** A track with `--line-width 3` on pixels of 10 m got 56 pixels, where it got 192 without a width.
+
+**The cause.** A polygon counted as thin only if it covered no centre at all, and a long one nearly always covers some.
+
+**The fix.** A polygon that is on average narrower than a pixel gets all that it touches, if it anywhere crosses a row or a column of centres without covering one. The width alone would not do: a narrow strip that lies along a row has its pixels already. A thin tail of a wide polygon still goes by the centres.
+
+**Test.** `test_a_road_that_is_narrower_than_a_pixel_shows_all_along`.
+
+**Cost.** Such polygons get more pixels than before, and each takes two more intersections.

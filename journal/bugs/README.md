@@ -543,21 +543,34 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [S55. A revocation that arrived late took the name's next token](S55-a-late-revocation.md)
 - [S56. Quick users starved one on a slow link](S56-quick-users-starved-a-slow-one.md)
 - [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
+- [U1. A Python result held another job's labels or weights](U1-a-result-found-by-name.md)
 - [U2. A second `ray.start` stopped a sound cluster](U2-a-second-start-on-ray.md)
 - [U4. The page showed a failed job as `converged`](U4-a-failed-job-shown-as-converged.md)
 - [U5. A Python client did not outlast the node in its URL](U5-the-node-in-the-url.md)
 - [U6. On Ray, a node whose folder was removed never came back](U6-a-keeper-without-its-folder.md)
 - [U7. `SIGTERM` was a segmentation fault while a graph was cut](U7-metis-and-sigterm.md)
 - [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
+- [U9. Ctrl-C during a validation left the weights replaced](U9-published-before-validation.md)
 - [U10: a token that was dropped](U10-a-token-that-was-dropped.md)
 - [U11. A second `ray.start` ignored other options](U11-other-options-on-ray.md)
 - [U12: a query that was ignored](U12-a-query-that-was-ignored.md)
 - [U13. The page drew the last of 256 classes as no data](U13-the-last-class-on-the-page.md)
 - [U14. Through a tunnel no raster could be written](U14-a-raster-through-a-tunnel.md)
+- [U15. A legend in a dict had a shared raster uploaded](U15-a-legend-in-a-dict.md)
+- [U16. Equal calls of `learn` wrote different bytes](U16-a-temporary-folder-in-the-weights.md)
+- [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
+- [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)
+- [V3. A road narrower than a pixel became scattered dashes](V3-a-road-in-dashes.md)
+- [V4. A trial with a small `--aoi` replaced the map of a large one](V4-a-field-for-a-county.md)
 - [V5. Among 256 classes, a pin with the code 255 was dropped](V5-a-pin-of-255.md)
+- [V6. `--aoi-margin` was ignored if the area was a raster](V6-a-margin-around-a-raster.md)
+- [V7. An update blanked a Zarr that xarray had saved again](V7-a-zarr-saved-again.md)
 - [V8. An update missed a new scale of byte logits](V8-bytes-with-a-new-scale.md)
 - [V10. A second `--pins` dropped the first](V10-pins-given-twice.md)
 - [V11. In `--min-area`, a group overruled its only class](V11-a-group-of-one-class.md)
+- [V12. Longitudes and latitudes were read as columns and rows](V12-degrees-as-pixels.md)
+- [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
+- [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)

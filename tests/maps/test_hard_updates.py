@@ -10,6 +10,7 @@ import rasterio
 import xarray
 import zarr
 
+import jobs
 import rasters
 
 pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore")]
@@ -47,6 +48,19 @@ def test_an_update_sees_that_the_same_bytes_have_another_scale():
     assert done["bound"] >= rasters.run(*command, "-o", "fresh.tif")["score"]
 
 
+@pytest.mark.parametrize("ending", ["zarr", pytest.param("vrt", marks=pytest.mark.known_bug("V2"))])
+def test_an_edit_of_an_updated_map_leaves_its_parent_alone(ending):
+    rasters.run(*(command := job(output := f"map.{ending}")))
+    first = rasters.read(output)
+    rasters.run(*command, *corner_pins(), "--update")
+    with rasterio.open(output) as current:
+        edited = current.files[-1] if ending == "vrt" else output
+    with rasterio.open(edited, "r+", IGNORE_COG_LAYOUT_BREAK="YES") as file:
+        file.write((file.read() + 1) % 3)
+    jobs.succeed("versions", output, "--restore", 1)
+    assert (rasters.read(output) == first).all()
+
+
 @pytest.mark.parametrize("how", ["in version 3", "in other chunks"])
 def test_a_zarr_that_was_saved_in_another_layout_is_not_updated(how):
     rasters.run(*(command := job("map.zarr")))
@@ -55,6 +69,28 @@ def test_a_zarr_that_was_saved_in_another_layout_is_not_updated(how):
     opened.to_zarr("map.zarr", mode="w", **layout)
     assert "another program has" in rasters.refusal(*command, *corner_pins(), "--update")
     assert (zarr.open("map.zarr")["labels"][:] == opened.labels.values).all()
+
+
+def test_a_confidence_that_was_left_out_is_written_whole_though_the_map_is_the_same():
+    pins = np.full((40, 600), 255, np.uint8)
+    command = *job("map.tif", 40, 600), "--pins", rasters.write("pins.tif", pins)
+    rasters.run(*command, "--confidence", "sure.tif")
+    pins[10:12, 10:12] = rasters.read("map.tif")[10:12, 10:12]
+    rasters.write("pins.tif", pins)
+    rasters.run(*command)
+    rasters.run(*command, "--confidence", "sure.tif", "--update")
+    assert (rasters.read("sure.tif")[pins != 255] == 1).all()
+
+
+@pytest.mark.parametrize("ending", ["tif", "vrt", "zarr", "npy"])
+def test_a_smaller_area_replaces_a_larger_one_only_if_that_is_asked_for(ending):
+    command = job(f"map.{ending}", 300, 1300)
+    county = "--aoi", rasters.write("county.tif", np.ones((290, 1290), np.uint8), tiled=True)
+    field = "--aoi", rasters.write("field.tif", np.pad(np.ones((15, 15), np.uint8), ((0, 285), (0, 1285))))
+    for area in (field, county, county):
+        rasters.run(*command, *area)
+    assert f"{290 * 1290} pixels, and --aoi leaves only 225" in rasters.refusal(*command, *field)
+    rasters.run(*command, *field, "--overwrite")
 
 
 def with_legend(**of_group):

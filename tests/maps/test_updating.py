@@ -97,7 +97,7 @@ def test_only_the_pieces_with_new_pins_are_written(ending):
 
     def pieces():
         return {
-            it.stat().st_ino
+            it.stat().st_ino if ending == "vrt" else (it, it.read_bytes())
             for it in Path().glob("map.vrt.pieces/*/*.tif" if ending == "vrt" else "map.zarr/labels/[0-9]*")
         }
 

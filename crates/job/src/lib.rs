@@ -58,7 +58,7 @@ pub use model::{
 };
 pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Measure, Painter, Piece,
-    PieceWriter, PlainFile, Positions, Prepared, Sink, claim_plain_file, is_url,
+    PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
 pub use planning::{Planned, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};

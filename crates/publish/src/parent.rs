@@ -138,11 +138,12 @@ impl Parent {
 }
 
 impl Draft {
-    /// Gives some parts of one folder the content of files that an earlier version has. On a disk they become links, if they can.
+    /// Gives some parts of one folder the content of files that an earlier version has. On a disk they become links, if
+    /// they can. Those in OUT never do: a program that edits one in place would edit the earlier version too.
     pub fn carry_over(&self, parts: &[(Part, Place)]) -> Result<(), OutputError> {
         let storage = &self.log.storage;
         let carry = |(part, source): &&(Part, Place)| {
-            if storage.link(source, &self.place_of(part)) {
+            if !matches!(part, Part::Inner(_)) && storage.link(source, &self.place_of(part)) {
                 return Ok(Ok(()));
             }
             let content = storage.read(source)?.ok_or(io::ErrorKind::NotFound)?;

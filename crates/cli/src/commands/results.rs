@@ -1,11 +1,10 @@
 //! Writing a job's result to files.
 
-use seamline_job::{Beginning, Destination, Draft};
+use seamline_job::{Beginning, Destination, Prepared, Written};
 use seamline_model::Rect;
 use seamline_node::Client;
 use seamline_node::api::{BestView, JobId, Window};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use crate::failure::Failure;
 use crate::frontend::Frontend;
@@ -16,6 +15,9 @@ use crate::reminder::Reminder;
 pub struct Answer {
     /// The names of its files, for people.
     pub files: String,
+    /// The very file that OUT was.
+    #[serde(default)]
+    pub written: Written,
     /// Its round, and what is known of its job and its model.
     pub best: BestView,
     /// The part of the grid that was written, if not all.
@@ -42,14 +44,13 @@ pub fn fetch(
         if !best.model.map.min_pixels.is_empty() && best.report.get("written_digest").is_none() {
             frontend.warn("the job has not merged its small patches yet, so this map still has them");
         }
-        let files = publish(draft, best.report_for_files(), frontend)?;
-        Ok(Answer { files, best, window: to.window })
+        let (files, written) = publish(draft.prepare(best.report_for_files())?, frontend)?;
+        Ok(Answer { files, written, best, window: to.window })
     })
 }
 
-/// Puts a full draft in place, unless the frontend interrupts before all its files are ready. Gives their names.
-pub fn publish(draft: Draft, report: &Value, frontend: &impl Frontend) -> Result<String, Failure> {
-    let prepared = draft.prepare(report)?;
+/// Puts some files in place, unless the frontend has interrupted. Gives their names.
+pub fn publish(prepared: Prepared, frontend: &impl Frontend) -> Result<(String, Written), Failure> {
     frontend.interrupt().check()?;
-    Ok(prepared.commit()?)
+    Ok(prepared.commit_and_identify()?)
 }

@@ -17,8 +17,12 @@ use super::proof::{Index, pixels_with_data, tiles_of};
 use crate::update::Update;
 use crate::{About, Conditionals, Map};
 
-/// A commit records by this key which result it belongs to, so that a confidence can be told to be that of a map.
+/// A commit records by this key which result it belongs to.
 pub(crate) const RESULT: &str = "result";
+
+/// By this one it names the claim of its OUT, so that a confidence can be told to be that of a map. Two runs may have the
+/// same result, and yet another confidence.
+pub(super) const RUN: &str = "run";
 
 pub(super) struct Revision {
     update: Update,
@@ -125,6 +129,7 @@ impl Revising<'_> {
         let found = Log::read(map.draft.log.place().to_string().as_ref())?.parent().ok().flatten();
         let own = found.filter(|it| {
             it.version.about[RESULT] == self.parent.version.about[RESULT]
+                && it.version.about.get(RUN).is_some_and(|run| *run == self.parent.version.about[RUN])
                 && it.version.about["measure"] == serde_json::json!(measure)
                 && it.is_as_written().unwrap_or(false)
         });

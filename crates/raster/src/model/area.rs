@@ -26,6 +26,9 @@ pub struct Area {
     pub coverage: Coverage,
     /// A rectangle around all that.
     pub bounds: Rect,
+    /// How many lie in it, once that has been [counted](Area::counted).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pixels: Option<u64>,
 }
 
 /// How much of a rectangle is in the area. The bits say whether some pixel is inside, and whether some is outside.
@@ -60,7 +63,17 @@ impl Area {
             Rect { top: all.top, left, height: (square.bottom() - all.top) as usize, width: (right - left) as usize }
         });
         let empty = || InputError::Invalid(format!("no pixel of {model} lies in the area of interest; check its CRS"));
-        Ok(Area { bounds: bounds.ok_or_else(empty)?, mask, coverage: Coverage::of(grid.extent(), squares.into_iter()) })
+        Ok(Area {
+            bounds: bounds.ok_or_else(empty)?,
+            mask,
+            coverage: Coverage::of(grid.extent(), squares.into_iter()),
+            pixels: None,
+        })
+    }
+
+    /// The same with the number of its pixels, which is an estimate for a huge mask.
+    pub fn counted(self) -> Result<Area, InputError> {
+        Ok(Area { pixels: Some(self.mask.count_nonzero()?), ..self })
     }
 
     /// The grid without what lies outside. None of its own scores may look like a hole's.

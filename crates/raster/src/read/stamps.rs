@@ -92,6 +92,36 @@ impl Raster {
         Ok(self.opened()?.source.values.nodata().has_value(value))
     }
 
+    /// How many pixels of a layer of one band have data other than 0. Of blocks that are stored as the same bytes only one is
+    /// read, and if that leaves too many pixels, evenly spaced parts stand for the others.
+    pub(crate) fn count_nonzero(&self) -> Result<u64, InputError> {
+        const SIDE: usize = 512;
+        let (opened, extent) = (self.opened()?, self.header.extent());
+        // The files of a mosaic may overlap.
+        let blocks = if self.version.manifest.is_none() { opened.source.values.stamps(true)? } else { None };
+        let mut alike = HashMap::<_, (Rect, usize)>::new();
+        for (rect, stamp) in blocks.unwrap_or_else(|| vec![(extent, 0)]) {
+            alike.entry((stamp, rect.height, rect.width)).or_insert((rect, 0)).1 += 1;
+        }
+        let mut parts = Vec::new();
+        for (block, repeats) in alike.into_values() {
+            for part in rects::parts(block, SIDE, SIDE * SIDE / block.height.clamp(1, SIDE)) {
+                parts.extend((!opened.is_void(part)?).then_some((part, repeats)));
+            }
+        }
+        parts.sort_unstable_by_key(|&(part, repeats)| (std::cmp::Reverse(repeats), part.top, part.left));
+        let (commonest, rest) = parts.split_at(parts.len().min(READERS * READERS));
+        let step = rest.iter().map(|(part, _)| part.area()).sum::<usize>().div_ceil(READ_PIXELS_MAX).max(1);
+        let sample = rest.chunks(step).map(|run| (run[0].0, run.iter().map(|(_, repeats)| repeats).sum()));
+        let count = |&(part, repeats): &(Rect, usize)| {
+            let mut pixels = Pixels::default();
+            opened.read(part, &mut pixels)?;
+            let inside = pixels.values.iter().zip(pixels.valid).filter(|&(&value, is_valid)| is_valid && value != 0.0);
+            Ok::<_, InputError>((inside.count() * repeats) as u64)
+        };
+        Ok(side_by_side(&Vec::from_iter(commonest.iter().copied().chain(sample)), READERS, count)?.into_iter().sum())
+    }
+
     /// Lets each stamp change with the metadata too.
     fn salted(&self, opened: &Opened, parts: Option<Vec<Stamped>>) -> Stamps {
         let salt = u64::from(Stamp::of(&(self.view, &opened.source.scales, opened.source.values.nodata())));

@@ -1,0 +1,63 @@
+"""Calls that are repeated, or made in a forked process."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import rasters
+import rig
+import seamline
+
+pytestmark = pytest.mark.usefixtures("in_a_new_folder")
+LOGITS = rasters.speckled(1, 64, 64, 3)[1]
+
+FORKING = """
+import os, signal, threading, seamline
+def call():
+    seamline.label("scores.tif", scores="logits", threads=1)
+def keep_calling():
+    while not has_ended.is_set():
+        call()
+call()
+has_ended, workers = threading.Event(), []
+threading.Thread(target=keep_calling).start()
+for _ in range(12):
+    if not (pid := os.fork()):
+        signal.alarm(10)
+        call()
+        os._exit(0)
+    workers.append(pid)
+has_ended.set()
+assert not any([os.waitpid(pid, 0)[1] for pid in workers])
+"""
+
+
+@pytest.mark.known_bug("V9")
+def test_an_update_that_has_ended_can_be_repeated():
+    scores = rasters.write("scores.tif", LOGITS)
+    seamline.label(scores, "map.tif", scores="logits")
+    how = {"pins": rasters.write("pins.tif", np.ones((9, 9), np.uint8)), "update": True, "state": "state"}
+    first, second = (seamline.label(scores, "map.tif", scores="logits", **how) for _ in range(2))
+    assert first.digest == second.digest
+
+
+@pytest.mark.known_bug("U18")
+def test_a_call_under_a_key_can_be_repeated_while_the_first_still_waits(tmp_path, monkeypatch):
+    def call(**options):
+        return seamline.label(seamline.Grid(LOGITS, 1.0, 1.0), cluster=cluster.folder, key=str(tmp_path), **options)
+
+    monkeypatch.setattr("seamline._repeats.WAIT_SECONDS", 0)
+    cluster = rig.Cluster(tmp_path / "cluster")
+    try:
+        cluster.up("--nodes", 3, "--threads", 1)
+        assert call(progress=lambda event: event["event"] == "submitted" and call()).converged
+    finally:
+        cluster.close()
+
+
+@pytest.mark.known_bug("U8", certain=False)
+def test_a_process_that_is_forked_during_a_call_can_make_its_own():
+    rasters.write("scores.tif", LOGITS)
+    subprocess.run([sys.executable, "-W", "ignore", "-c", FORKING], check=True)

@@ -126,3 +126,11 @@ def test_a_huge_file_without_any_version_is_refused(server):
     with Path("scores.tif").open("ab") as file:
         file.truncate(2 << 30)
     assert "neither ETag nor" in rasters.refusal("label", f"{server.url}/scores.tif", *rasters.LOGITS, "-o", "map.npy")
+
+
+def test_a_zarr_is_read_only_from_a_server_that_names_versions(server):
+    write_uncompressed("scores.zarr", 1, 128)
+    command = ("label", f"{server.url}/scores.zarr", *rasters.LOGITS, "--threads", 1, "-o", "map.npy")
+    assert "neither ETag nor" in rasters.refusal(*command)
+    server.has_dates = True
+    jobs.succeed(*command)

@@ -8,4 +8,4 @@ A tester of clients and numbers labeled a strip of Dubai in a frame 4,800 pixels
 
 **Tests.** `tests/test_sparse_data.py` compares a tight frame with three vast ones. `model::sample` finds a single pixel anywhere.
 
-**Cost.** The bits change where more than half of a guide's frame is empty or flat. A raster that is blank nearly everywhere, and stores its blank blocks, is read up to a few times over by one thread before its job begins.
+**Cost.** The bits change where more than half of a guide's frame is empty or flat. A raster that is blank nearly everywhere, and stores its blank blocks, is read up to a few times over by one thread before its job begins. For one small site in a GeoTIFF of 50,000 pixels a side, a tester measured 27 s with tiles and 94 s with strips on a busy machine, against 0.5 s before.

@@ -18,6 +18,7 @@ use seamline_model::InputError;
 
 use super::remote::Remote;
 use super::store::connect_for_pages;
+use super::versionless::check_listed;
 use super::{ListedFile, Place, Stamp, Visits, moment};
 use crate::threads::Context;
 
@@ -79,7 +80,7 @@ impl Place {
                     |name: String| Ok(access::look(&access::to_read(path.join(&name))?)?.map(|it| listed(name, &it)));
                 names.into_iter().map(look).filter_map(Result::transpose).collect()
             }
-            Place::Url(url) => Remote::to_read(url).and_then(|remote| remote.look_at(names)),
+            Place::Url(url) => Remote::to_read(url).and_then(|remote| check_listed(remote.look_at(names)?)),
         };
         found.map_err(|why| self.unreadable(why))
     }

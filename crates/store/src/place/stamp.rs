@@ -29,6 +29,11 @@ impl Stamp {
         Stamp::of(&(meta.size, tag, tag.is_none().then(|| meta.last_modified.timestamp())))
     }
 
+    /// Whether it is that of a listed object of this size that has no ETag, and the start of 1970 for its date.
+    pub(super) fn is_of_size_alone(self, size: u64) -> bool {
+        [0, 1].iter().any(|date| self == Stamp::of(&(size, None::<&str>, date)))
+    }
+
     pub(super) fn of_remote(meta: &ObjectMeta) -> Stamp {
         Stamp::of(&(meta.size, &meta.e_tag, meta.e_tag.is_none().then(|| modified(meta))))
     }

@@ -5,6 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use object_store::ObjectMeta;
 
+use super::ListedFile;
+
 /// Every process that opens a file without any version must fetch all of it, so a larger one is refused.
 const BYTES_MAX: u64 = 1 << 30;
 /// `object_store` gives the start of 1970 for a missing date, and some servers give a second or so later.
@@ -24,9 +26,15 @@ pub(super) fn with_version(meta: ObjectMeta, hash: impl FnOnce() -> blake3::Hash
 
 /// Refuses a file without a version that is too large to be known by its content.
 pub(super) fn check_size(meta: &ObjectMeta) -> io::Result<()> {
-    if meta.size <= BYTES_MAX {
-        return Ok(());
-    }
+    if meta.size <= BYTES_MAX { Ok(()) } else { refusal() }
+}
+
+/// Refuses listed files without a version. A listing has none of their content.
+pub(super) fn check_listed(files: Vec<ListedFile>) -> io::Result<Vec<ListedFile>> {
+    if files.iter().any(|file| file.stamp.is_of_size_alone(file.size)) { refusal() } else { Ok(files) }
+}
+
+fn refusal<T>() -> io::Result<T> {
     let fix = "have it send one, or copy the file to a disk";
     Err(io::Error::other(format!("its server sends neither ETag nor Last-Modified, so no change would show; {fix}")))
 }

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use seamline_protocol::{ArbiterStep, Attestation, ClusterIdentity, Ruling};
+use seamline_protocol::{ArbiterStep, Attestation, ClusterIdentity, Ruling, STORE_ID};
 use seamline_store::StateFolder;
 
 /// Only a rival leader, or a late request of this one's, makes a write fail. Each does so once.
@@ -27,6 +27,10 @@ fn name_of(cluster: &ClusterIdentity) -> String {
     format!("arbiters/{:016x}", cluster.origin)
 }
 
+fn damaged(name: &str) -> io::Error {
+    io::Error::other(format!("its {name} is damaged; delete that"))
+}
+
 impl Arbiter {
     pub fn new(store: &str) -> Arbiter {
         Arbiter { folder: StateFolder::under(store), written: Mutex::default(), heeds_conditions: false.into() }
@@ -39,8 +43,9 @@ impl Arbiter {
 
     /// The latest identity of this cluster that has had a leader.
     pub fn latest_identity(&self, cluster: &ClusterIdentity) -> Result<Option<ClusterIdentity>, String> {
-        let found = self.folder.get(&name_of(cluster)).map_err(|error| self.explain(&error))?;
-        Ok(found.and_then(|(content, _)| Attestation::cluster_in(&content)))
+        let name = name_of(cluster);
+        let read = |(content, _): Object| Attestation::cluster_in(&content).ok_or_else(|| damaged(&name));
+        self.folder.get(&name).and_then(|found| found.map(read).transpose()).map_err(|error| self.explain(&error))
     }
 
     fn explain(&self, error: &io::Error) -> String {
@@ -68,10 +73,14 @@ impl Arbiter {
             written.filter(|(content, _)| matches!(attestation.step(Some(content)), ArbiterStep::Write(..)));
         for _ in 0..TRIES_MAX {
             let found = if remembered.is_some() { remembered.take() } else { self.folder.get(&name)? };
+            if found.is_none() {
+                let id = self.folder.get(STORE_ID)?.map(|(content, _)| content);
+                attestation.check_store(id.as_deref()).map_err(io::Error::other)?;
+            }
             let (content, tag) = found.unzip();
             match attestation.step(content.as_deref()) {
                 ArbiterStep::Answer(ruling) => return Ok(ruling),
-                ArbiterStep::Damaged => return Err(io::Error::other(format!("its {name} is damaged; delete that"))),
+                ArbiterStep::Damaged => return Err(damaged(&name)),
                 ArbiterStep::Write(content, ruling) => {
                     // It may have been deleted meanwhile, which is an error for the condition.
                     *self.written.lock().unwrap() = None;

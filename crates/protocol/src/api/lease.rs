@@ -26,6 +26,11 @@ pub struct Lease {
     pub reached: (u8, u64),
 }
 
+impl Lease {
+    /// A task is given up after so many failures, however many nodes are left to try.
+    pub const FAILURES_MAX: usize = 8;
+}
+
 /// What a holder tells the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaseReport {

@@ -2,6 +2,8 @@
 //!
 //! Its disk may be an old copy. So it takes what the [mirrors](crate::runtime::mirror) on a majority of etcd's voters
 //! have, one at least of which is not its own. What it then shows is still unconfirmed.
+//!
+//! Those disks may all be old too. A store would know, so with one only a leader can say that the node has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,7 +39,7 @@ impl CatchUp {
     pub fn note_exhausted(&mut self, cx: &Context, voter: Address) -> bool {
         self.exhausted.insert(voter);
         let heard = self.voters.iter().filter(|&voter| voter == cx.address() || self.exhausted.contains(voter));
-        2 * heard.count() > self.voters.len()
+        2 * heard.count() > self.voters.len() && cx.config.store.is_none()
     }
 }
 

@@ -14,7 +14,31 @@ use serde::{Deserialize, Serialize};
 use super::backup::Backup;
 use super::watermark::{Terms, Watermark};
 use crate::api::ClusterIdentity;
+use crate::codec::hash64;
 use crate::codec::tagged::{decode, encode};
+
+/// A checksum and the content follow this. The first format was the bare content, which no text can be taken for.
+const FORMAT: &[u8] = b"arbiter 2\n";
+
+/// The object that tells a store from any other.
+pub const STORE_ID: &str = "id";
+
+/// What is wrong with a store that lacks the cluster's id.
+pub(crate) fn other_store(id: Option<u64>) -> String {
+    let remedy = id.map(|id| {
+        format!(
+            ". Check where its URL leads on this machine. Only if the cluster's store was emptied or its id damaged, \
+             write {id:016x} into its object seamline-state/{STORE_ID}"
+        )
+    });
+    format!("it no longer has the objects of this cluster{}", remedy.unwrap_or_default())
+}
+
+/// The id in that object. An operator may have written it.
+pub(crate) fn id_in(object: &[u8]) -> Option<u64> {
+    let digits = str::from_utf8(object).ok()?.trim();
+    u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16)
+}
 
 /// The arbiter's content.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +48,23 @@ pub struct Attested {
     /// Those of earlier identities that a recovery still needs, oldest first, and then this identity's.
     #[serde(default)]
     pub(crate) backups: Vec<Backup>,
+    /// A copy of the store's id, from which that is put back if it is lost.
+    #[serde(default)]
+    pub(crate) store: Option<u64>,
+}
+
+impl Attested {
+    fn seal(&self) -> Bytes {
+        let content = encode(self);
+        [FORMAT, &hash64(&[&content]).to_le_bytes(), &content].concat().into()
+    }
+
+    /// `None` if the object is damaged.
+    pub(crate) fn open(object: &[u8]) -> Option<Attested> {
+        let Some(sealed) = object.strip_prefix(FORMAT) else { return decode(object) };
+        let (checksum, content) = sealed.split_first_chunk()?;
+        (*checksum == hash64(&[content]).to_le_bytes()).then(|| decode(content))?
+    }
 }
 
 /// A leader's request to raise the arbiter to what its etcd has committed.
@@ -60,9 +101,14 @@ impl Attestation {
         &self.attested.cluster
     }
 
+    /// A missing arbiter may be made only in the cluster's own store. This tells that by its object [`STORE_ID`].
+    pub fn check_store(&self, object: Option<&[u8]>) -> Result<(), String> {
+        if object.and_then(id_in) == self.attested.store { Ok(()) } else { Err(other_store(self.attested.store)) }
+    }
+
     /// The identity in an arbiter's content.
     pub fn cluster_in(content: &[u8]) -> Option<ClusterIdentity> {
-        decode::<Attested>(content).map(|attested| attested.cluster)
+        Attested::open(content).map(|attested| attested.cluster)
     }
 
     /// Applies the arbiter's rule to its content, if it has any.
@@ -70,7 +116,7 @@ impl Attestation {
         let Attested { cluster, watermark, .. } = &self.attested;
         let refused = |evidence| ArbiterStep::Answer(Ruling::Refused(evidence));
         let Some(content) = content else { return self.write(Vec::new()) };
-        let Some(last) = decode::<Attested>(content) else { return ArbiterStep::Damaged };
+        let Some(last) = Attested::open(content) else { return ArbiterStep::Damaged };
         let is_ours = last.cluster.nonce == cluster.nonce;
         if last.cluster.succeeds(cluster) {
             refused(format!("the store says that the cluster has been recovered elsewhere, as {}", last.cluster))
@@ -85,11 +131,11 @@ impl Attestation {
     }
 
     fn write(&self, mut backups: Vec<Backup>) -> ArbiterStep {
-        let Attested { cluster, watermark, backups: own } = self.attested.clone();
+        let Attested { cluster, watermark, backups: own, store } = self.attested.clone();
         backups.retain(|backup| self.is_recovering && backup.name.epoch != cluster.epoch());
         backups.extend(own);
-        let attested = Attested { cluster, watermark, backups };
-        ArbiterStep::Write(encode(&attested), Ruling::Accepted(attested))
+        let attested = Attested { cluster, watermark, backups, store };
+        ArbiterStep::Write(attested.seal(), Ruling::Accepted(attested))
     }
 }
 
@@ -106,7 +152,8 @@ mod tests {
         let (mut terms, serial) = (Terms::default(), watermark.serial);
         earlier.into_iter().for_each(|last| terms.push(last));
         let backups = vec![Backup { name: BackupName { epoch: cluster.epoch(), serial }, serial, chunks: Vec::new() }];
-        Attestation { attested: Attested { cluster: cluster.clone(), watermark, backups }, terms, is_recovering: true }
+        let attested = Attested { cluster: cluster.clone(), watermark, backups, store: Some(7) };
+        Attestation { attested, terms, is_recovering: true }
     }
 
     #[test]
@@ -125,6 +172,19 @@ mod tests {
         let ArbiterStep::Write(recovered, _) = step(attest(&second, None, at(0, 0))) else { panic!("it is later") };
         assert!(is_refused(attest(&first, None, at(7, 11)).step(Some(&recovered))));
         assert_eq!(attest(&first, None, at(7, 11)).step(Some(b"other")), ArbiterStep::Damaged);
+    }
+
+    #[test]
+    fn any_flipped_bit_or_lost_end_is_damage_and_the_first_format_still_opens() {
+        let attestation = attest(&ClusterIdentity::new(9), None, at(7, 10));
+        let sealed = attestation.attested.seal();
+        for bit in 0..8 * sealed.len() {
+            let mut flipped = sealed.to_vec();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(attestation.step(Some(&flipped)), ArbiterStep::Damaged);
+            assert_eq!(attestation.step(Some(&sealed[..bit / 8])), ArbiterStep::Damaged);
+        }
+        assert_eq!(Attested::open(&encode(&attestation.attested)), Some(attestation.attested));
     }
 
     #[test]

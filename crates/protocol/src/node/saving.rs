@@ -46,6 +46,7 @@ impl Node {
         let leader = self.follower.leader();
         self.outbox.flush(&mut self.cx, &self.world, leader.map(|leader| (leader, self.follower.term())));
         self.reader.flush(&mut self.cx, &self.world, leader);
+        self.front.confirm_uploads(&mut self.cx, &self.world, &mut self.uploads);
     }
 
     pub(super) fn has_more_to_save(&self) -> bool {

@@ -4,25 +4,25 @@
 //! same URL may lead elsewhere on another machine. A bucket that is away answers as if every object were missing, and may
 //! be back a moment later. So an object counts as missing only if it is so both before and after a reading of the id.
 //!
+//! An id that has been lost is put back from its copy in an [arbiter](crate::job::attestation).
+//!
 //! The id also gives the format of all other objects. A bare one stands for disk format 5, and a later format adds its number.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::api::Config;
+use crate::job::attestation::{Attested, STORE_ID as ID, id_in, other_store};
 use crate::job::plan::Plan;
 use crate::runtime::driver::{Output, StoreOp, StoreReply};
+use crate::runtime::patience::{Allowance, Patience};
 
-const ID: &str = "id";
+const ARBITERS: &str = "arbiters";
 const ID_DIGITS: usize = 16;
 const LATER_FORMAT: &[u8] = b" format ";
 
 /// The most requests that are with the driver. Those that have been given up count until they end.
 const OUT_MAX: usize = 64;
-/// A request may take a second longer for every so many bytes.
-const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
-/// The patience doubles with each request in a row that is given up, so many times at most.
-const DOUBLINGS_MAX: u32 = 5;
 
 pub type StoreOutcome = Result<StoreReply, String>;
 
@@ -32,8 +32,10 @@ enum Purpose {
     Write(u64),
     /// The read with this number has found nothing, and the id is read to see whether that is so.
     ConfirmAbsence(u64),
-    /// The three steps of a probe. The last tries to write the id again, which must be refused.
+    /// The steps of a probe. The middle three are for a missing id. The last tries to write it again, which must be refused.
     ReadId,
+    ListArbiters,
+    ReadArbiter,
     CreateId,
     TestConditions(u64),
     GivenUp,
@@ -41,13 +43,15 @@ enum Purpose {
 
 struct Request {
     purpose: Purpose,
-    deadline: Duration,
+    allowance: Allowance,
 }
 
 #[derive(Default)]
 pub struct Store {
     /// Once the store has passed a probe.
     pub id: Option<u64>,
+    /// The id of the cluster's store, if the node has been told of one.
+    expected: Option<u64>,
     /// Outcomes that the node has yet to hand to whoever asked, by the number that [`Store::ask`] gave.
     pub outcomes: VecDeque<(u64, StoreOutcome)>,
     /// Writes go first, since rounds wait for them.
@@ -60,7 +64,7 @@ pub struct Store {
     /// Since when all reads, or all writes, have failed, and the last error.
     read_failure: Option<(Duration, String)>,
     write_failure: Option<(Duration, String)>,
-    given_up_in_a_row: u32,
+    patience: Patience,
     /// `None` while a probe is under way.
     next_probe: Option<Duration>,
 }
@@ -88,9 +92,22 @@ impl Store {
         self.last_number
     }
 
+    /// From now on no store with another id is used.
+    pub fn expect(&mut self, now: Duration, id: Option<u64>) {
+        self.expected = id;
+        if self.id.take_if(|own| id.is_some_and(|id| id != *own)).is_some() {
+            self.read_failure = Some((now, other_store(id)));
+        }
+    }
+
     /// Whether this is the store in which a job is kept.
     pub fn keeps(&self, plan: &Plan) -> bool {
         self.id.is_some() && self.id == plan.store
+    }
+
+    /// Whether a job's uploads belong here. Those of a job from before the cluster had a store do.
+    pub fn keeps_uploads(&self, plan: &Plan) -> bool {
+        self.id.is_some() && self.id == plan.store.or(self.id)
     }
 
     /// Whether the first probe has ended, or none is needed.
@@ -123,9 +140,12 @@ impl Store {
 
     /// Gives up what is overdue, and starts what there is room for.
     pub fn flush(&mut self, config: &Config, now: Duration, outputs: &mut VecDeque<Output>) {
-        let overdue = self.out.values_mut().filter(|it| it.deadline <= now && it.purpose != Purpose::GivenUp);
-        for purpose in overdue.map(|it| std::mem::replace(&mut it.purpose, Purpose::GivenUp)).collect::<Vec<_>>() {
-            self.given_up_in_a_row += 1;
+        let overdue = self.out.values_mut().filter(|it| it.allowance.deadline <= now && it.purpose != Purpose::GivenUp);
+        let give_up = |request: &mut Request| {
+            self.patience.note_given_up(config, now, &request.allowance);
+            std::mem::replace(&mut request.purpose, Purpose::GivenUp)
+        };
+        for purpose in overdue.map(give_up).collect::<Vec<_>>() {
             self.fail(config, now, purpose, "it does not answer".into());
         }
         if self.id.is_none() || self.last_error().is_some() {
@@ -139,22 +159,14 @@ impl Store {
             && let Some((purpose, op)) = self.writes.pop_front().or_else(|| self.reads.pop_front())
         {
             self.last_number += 1;
-            self.out.insert(self.last_number, Request { purpose, deadline: now + self.patience(config, &op) });
+            let allowance = match purpose {
+                // They are few, and a node does not start before its probe has ended.
+                Purpose::ListArbiters => self.patience.allow(config, now, &StoreOp::Get(ARBITERS.into(), None)),
+                _ => self.patience.allow(config, now, &op),
+            };
+            self.out.insert(self.last_number, Request { purpose, allowance });
             outputs.push_back(Output::Store(self.last_number, op));
         }
-    }
-
-    /// A few of a store's answers are very late, and a second request is then the quicker way.
-    fn patience(&self, config: &Config, op: &StoreOp) -> Duration {
-        let bytes = match op {
-            StoreOp::Get(_, range) => range.as_ref().map_or(0, |range| range.end - range.start),
-            StoreOp::Put(_, pieces) => pieces.iter().map(|piece| piece.len() as u64).sum(),
-            StoreOp::Create(_, content) => content.len() as u64,
-            // These take any number of requests.
-            StoreOp::List(_) | StoreOp::Folders(_) | StoreOp::Delete(..) => return 150 * config.failure_timeout,
-        };
-        let usual = config.failure_timeout + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND);
-        usual * (1 << self.given_up_in_a_row.min(DOUBLINGS_MAX))
     }
 
     /// Takes the driver's answer. `nonce` becomes the id of a store that has none.
@@ -166,16 +178,19 @@ impl Store {
         nonce: u64,
         outputs: &mut VecDeque<Output>,
     ) {
-        let Some(Request { purpose, .. }) = self.out.remove(&number) else { return };
+        let Some(Request { purpose, allowance }) = self.out.remove(&number) else { return };
         let reply = match outcome {
             Ok(reply) => reply,
             Err(error) => return self.fail(config, now, purpose, error),
         };
         let create = |id: u64| StoreOp::Create(ID.into(), format!("{id:016x}").into());
         let found = match &reply {
-            StoreReply::Data(text) if text.len() == ID_DIGITS => {
-                str::from_utf8(text).ok().and_then(|text| u64::from_str_radix(text, 16).ok())
-            }
+            StoreReply::Data(object) => id_in(object),
+            _ => None,
+        };
+        let known = self.id.or(self.expected);
+        let arbiter = match &reply {
+            StoreReply::Names(names) => names.iter().find(|name| name.len() == ID_DIGITS).cloned(),
             _ => None,
         };
         match (purpose, reply) {
@@ -186,22 +201,37 @@ impl Store {
             (Purpose::Read(asker), reply) => {
                 self.first_tries.remove(&asker);
                 if reply != StoreReply::Missing {
-                    (self.read_failure, self.given_up_in_a_row) = (None, 0);
+                    self.read_failure = None;
+                    self.patience.note_success(now, &allowance);
                 }
                 self.outcomes.push_back((asker, Ok(reply)));
             }
             (Purpose::Write(asker), reply) => {
-                (self.write_failure, self.given_up_in_a_row) = (None, 0);
+                self.write_failure = None;
+                self.patience.note_success(now, &allowance);
                 self.outcomes.push_back((asker, Ok(reply)));
             }
             (Purpose::ConfirmAbsence(asker), _) if found.is_some() && found == self.id => {
                 let again = self.first_tries.remove(&asker).expect("only a first try is doubted");
                 self.reads.push_front((Purpose::Read(asker), again));
             }
-            (Purpose::ReadId, StoreReply::Missing) if self.id.is_none() => {
+            (Purpose::ReadId, StoreReply::Missing) => {
+                self.writes.push_front((Purpose::ListArbiters, StoreOp::List(ARBITERS.into())));
+            }
+            (Purpose::ListArbiters, _) if arbiter.is_some() => {
+                let read = arbiter.map(|name| StoreOp::Get(format!("{ARBITERS}/{name}"), None));
+                self.writes.extend(read.map(|op| (Purpose::ReadArbiter, op)));
+            }
+            (Purpose::ListArbiters, _) if known.is_none() => {
                 self.writes.push_front((Purpose::CreateId, create(nonce)));
             }
-            (Purpose::ReadId, _) if found.is_some() && found == self.id.or(found) => {
+            (Purpose::ReadArbiter, StoreReply::Data(object)) => match Attested::open(&object) {
+                Some(Attested { store, .. }) => {
+                    self.writes.push_front((Purpose::CreateId, create(store.or(known).unwrap_or(nonce))));
+                }
+                None => self.fail(config, now, purpose, "it has lost its id, and the copy is damaged".into()),
+            },
+            (Purpose::ReadId, _) if found.is_some() && found == known.or(found) => {
                 self.writes.extend(found.map(|id| (Purpose::TestConditions(id), create(id))));
             }
             (Purpose::ReadId, StoreReply::Data(text))
@@ -214,8 +244,8 @@ impl Store {
                     "a later release of Seamline has converted it; upgrade this node".into(),
                 );
             }
-            (Purpose::ReadId | Purpose::ConfirmAbsence(_), _) => {
-                self.fail(config, now, purpose, "it no longer has the objects of this cluster".into());
+            (Purpose::ReadId | Purpose::ListArbiters | Purpose::ReadArbiter | Purpose::ConfirmAbsence(_), _) => {
+                self.fail(config, now, purpose, other_store(known));
             }
             (Purpose::CreateId, _) => self.writes.push_front((Purpose::ReadId, StoreOp::Get(ID.into(), None))),
             (Purpose::TestConditions(id), StoreReply::Exists) => {
@@ -234,6 +264,7 @@ impl Store {
         let failure = match purpose {
             Purpose::GivenUp => return,
             Purpose::Read(_) | Purpose::ConfirmAbsence(_) | Purpose::ReadId => &mut self.read_failure,
+            Purpose::ListArbiters | Purpose::ReadArbiter => &mut self.read_failure,
             Purpose::Write(_) | Purpose::CreateId | Purpose::TestConditions(_) => &mut self.write_failure,
         };
         *failure = Some((failure.as_ref().map_or(now, |(since, _)| *since), error.clone()));
@@ -264,6 +295,34 @@ mod tests {
         let reply = StoreReply::Data("0000000000000007 format 6".into());
         store.done(&config, Duration::ZERO, (number, Ok(reply)), 0, &mut outputs);
         assert!(store.id.is_none() && store.trouble(&config, Duration::ZERO).unwrap().contains("later release"));
+    }
+
+    #[test]
+    fn a_slow_transfer_gets_through_while_small_ones_succeed_beside_it() {
+        let config = Config::new(Profile::default(), Mode::Cluster { replicas: 3 }, 1);
+        let small = StoreOp::Put("small".into(), vec!["few bytes".into()]);
+        let large = StoreOp::Put("large".into(), vec![vec![0; 200_000].into()]);
+        for slow in [large, StoreOp::Get("large".into(), None), StoreOp::Get("large".into(), Some(0..200_000))] {
+            let (mut store, mut outputs) = (Store { id: Some(7), ..Store::default() }, VecDeque::new());
+            let (mut asked, mut answers) = (store.ask(slow.clone()), Vec::new());
+            let gets_through = (0..200).map(Duration::from_secs).any(|now| {
+                store.ask(small.clone());
+                store.flush(&config, now, &mut outputs);
+                while let Some(Output::Store(number, op)) = outputs.pop_front() {
+                    let is_small = matches!(op, StoreOp::Put(name, _) if name == "small");
+                    answers.push((now + Duration::from_secs(if is_small { 0 } else { 30 }), number));
+                }
+                for (_, number) in answers.extract_if(.., |(due, _)| *due <= now) {
+                    store.done(&config, now, (number, Ok(StoreReply::Done)), 0, &mut outputs);
+                }
+                let outcome = store.outcomes.drain(..).find(|(number, _)| *number == asked);
+                if matches!(outcome, Some((_, Err(_)))) {
+                    asked = store.ask(slow.clone());
+                }
+                matches!(outcome, Some((_, Ok(_))))
+            });
+            assert!(gets_through);
+        }
     }
 
     #[test]

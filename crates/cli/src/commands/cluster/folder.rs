@@ -40,6 +40,9 @@ pub struct Plan {
     pub cluster: ClusterFile,
     #[serde(rename = "settings")]
     pub options: Options,
+    /// Whether the nodes have yet to come up with the store in those. Until then it may be corrected.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_store_untried: bool,
     /// Where the next node may listen. Neither names nor ports are used twice.
     next_address: SocketAddr,
     next_number: usize,
@@ -71,7 +74,8 @@ impl Folder {
         let random = || RandomState::new().hash_one(0);
         let ip = Ipv4Addr::new(127, 1 + (random() % 254) as u8, random() as u8, 1 + (random() % 254) as u8);
         let cluster = ClusterFile { id: format!("{:016x}", random()), nodes: Vec::new() };
-        let plan = Plan { cluster, options, next_address: (ip, PORTS.start).into(), next_number: 1 };
+        let plan =
+            Plan { cluster, options, is_store_untried: false, next_address: (ip, PORTS.start).into(), next_number: 1 };
         Ok(Folder { path: path.canonicalize().map_err(|why| unusable(path, why))?, plan })
     }
 

@@ -64,11 +64,12 @@ impl Lessor {
             LeaseReport::Waits(what) => Lease { waits_for: what.as_deref().map(shortened), ..lease },
             LeaseReport::Release { cause, successor } => {
                 self.last_releases.insert(holder.clone(), cx.now);
-                Lease {
+                let counted = Lease {
                     silences: lease.silences + u32::from(cause == ReleaseCause::Silence),
                     failures: lease.failures + u32::from(cause == ReleaseCause::Failure),
-                    ..passed_on(&board.view, lease, successor)
-                }
+                    ..lease
+                };
+                passed_on(&board.view, counted, successor)
             }
         };
         post(cx, board, jobs, id, Some(next));
@@ -104,9 +105,13 @@ fn staying(view: &View) -> impl Iterator<Item = &Member> {
     view.members.iter().filter(|member| member.up && !member.is_leaving)
 }
 
-/// Without a successor it goes round the nodes, so that each is tried before any is tried again.
+/// Without a successor it goes round the nodes, so that each is tried before any is tried again. If they are too
+/// many for that, the core nodes come first after a failure, since workers may well have no right to write.
 fn passed_on(view: &View, lease: Lease, successor: Option<Address>) -> Lease {
-    let nodes = staying(view).map(|member| &member.profile.address);
+    let is_core = |member: &&Member| member.profile.role.is_core();
+    let is_for_core = view.members.iter().filter(|member| member.up).count() > Lease::FAILURES_MAX
+        && (1..=staying(view).filter(is_core).count()).contains(&(lease.failures as usize));
+    let nodes = staying(view).filter(|member| !is_for_core || is_core(member)).map(|member| &member.profile.address);
     let next = nodes.min_by_key(|&node| (Some(node) != successor.as_ref(), *node <= lease.holder, node));
     Lease { holder: next.unwrap_or(&lease.holder).clone(), attempt: lease.attempt + 1, ..lease }
 }
@@ -187,6 +192,18 @@ mod tests {
         let mut view = view_of("abc");
         let first = review_by("a", &mut view, false);
         assert_eq!(review_by("a", &mut view, true), Lease { attempt: 1, is_withdrawal: true, ..first });
+    }
+
+    #[test]
+    fn every_core_node_is_tried_before_the_workers_have_used_up_the_failures() {
+        let mut view = view_of("abcdefghijkl");
+        view.members[..9].iter_mut().for_each(|member| member.profile.role = crate::api::Role::Worker);
+        let mut lease = review_by("l", &mut view, false);
+        let holders = [1, 2, 3, 4].map(|failures| {
+            lease = passed_on(&view, Lease { failures, ..lease.clone() }, None);
+            lease.holder.to_string()
+        });
+        assert_eq!(holders.concat(), "jkla");
     }
 
     #[test]

@@ -1,10 +1,13 @@
 """A store that is damaged, slow, away or the wrong one costs a cluster nothing that it has confirmed."""
 
+import itertools
+
 import pytest
 
 import jobs
 import rig
 import stores
+import users
 from bucket import Bucket, error
 from vouching import Plain, all_serve, call, finish, put_back, wait
 
@@ -77,15 +80,36 @@ def test_no_recovery_begins_from_a_garbled_arbiter(bucket, up):
     assert status != 200 and "is damaged" in answer["message"]
 
 
+@pytest.mark.parametrize("damage", ["garbled chunk", "lost chunk", "lost arbiter"])
+def test_a_recovery_passes_over_a_damaged_backup_only_when_told_to(bucket, up, damage):
+    cluster = up(3, "--store", STORE)
+    token = users.add(cluster, "ada")
+    all_serve(cluster, finish(cluster, "n3", "first"))
+    cluster.kill("n3")
+    users.revoke(cluster, "ada")
+    numbers = itertools.count()
+    rig.until(lambda: finish(cluster, "n1", str(next(numbers))) and keys(bucket, "backups"), "a chunk")
+    is_named = lambda key: bytes.fromhex(key[-16:]) in bucket.objects[arbiter(bucket)][0]
+    named = lambda: finish(cluster, "n1", str(next(numbers))) and list(filter(is_named, keys(bucket, "backups")))
+    key = rig.until(named, "the arbiter to name a chunk")[0]
+    cluster.kill("n1", "n2")
+    cluster.start("n3")
+    body, _ = bucket.objects.pop(arbiter(bucket) if damage == "lost arbiter" else key)
+    if damage == "garbled chunk":
+        bucket.put(key, body[:-1] + bytes([body[-1] ^ 1]))
+
+    assert order_recovery(cluster, "n3")[0] == 200
+    words = "finds no arbiter" if damage == "lost arbiter" else key.split("seamline-state/")[1]
+    rig.until(lambda: words in str(call(cluster, "n3", "GET", "recovery")), "the recovery to name the damage")
+    assert call(cluster, "n3", "GET", "session", token=token)[0] != 200
+    ran = jobs.run("cluster", "recover", cluster.folder, "--skip-unreadable")
+    assert ran.returncode == 0, ran.stderr
+
+
 def test_a_submission_is_confirmed_only_once_its_upload_is_in_the_store(bucket, up, endless):
-    cluster, refused = up(3, "--store", STORE), set()
-
-    def refuse_once(request):
-        is_first = request.command == "PUT" and "/uploads/" in request.key and request.key not in refused
-        refused.add(request.key)
-        return is_first and error(403, "AccessDenied")
-
-    bucket.meddle = refuse_once
+    cluster, puts = up(3, "--store", STORE), itertools.count()
+    is_early = lambda request: request.command == "PUT" and "/uploads/" in request.key and next(puts) < 6
+    bucket.meddle = lambda request: is_early(request) and error(403, "AccessDenied")
     cluster.ask("label", *endless, "--upload", "--detach")
     assert has_every_upload(bucket, cluster)
 

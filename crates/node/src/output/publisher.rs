@@ -40,7 +40,7 @@ const MEMORY_BYTES_PER_OUTPUT: u64 = 32 << 20;
 
 /// An output is given up once it has failed on every node, and within these limits.
 const FAILURES_MIN: usize = 3;
-const FAILURES_MAX: usize = 8;
+const FAILURES_MAX: usize = Lease::FAILURES_MAX;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 

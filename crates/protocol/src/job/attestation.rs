@@ -151,7 +151,12 @@ mod tests {
     fn attest(cluster: &ClusterIdentity, earlier: Option<Watermark>, watermark: Watermark) -> Attestation {
         let (mut terms, serial) = (Terms::default(), watermark.serial);
         earlier.into_iter().for_each(|last| terms.push(last));
-        let backups = vec![Backup { name: BackupName { epoch: cluster.epoch(), serial }, serial, chunks: Vec::new() }];
+        let backups = vec![Backup {
+            name: BackupName { epoch: cluster.epoch(), serial },
+            serial,
+            chunks: Vec::new(),
+            is_partial: false,
+        }];
         let attested = Attested { cluster: cluster.clone(), watermark, backups, store: Some(7) };
         Attestation { attested, terms, is_recovering: true }
     }

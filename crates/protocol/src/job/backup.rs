@@ -23,6 +23,9 @@ pub struct Backup {
     /// That of the watermark of its last commit.
     pub serial: u64,
     pub chunks: Vec<ChunkRef>,
+    /// It is from an unfinished recovery, and so stands for no earlier backup.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -110,7 +110,7 @@ impl Attester {
     fn send(&mut self, cx: &mut Context) {
         let Some((leadership, terms)) = &self.due else { return };
         let (cluster, watermark) = (leadership.cluster.clone(), leadership.watermark);
-        let Some(backup) = self.writer.backup(watermark.serial) else { return };
+        let Some(backup) = self.writer.backup(watermark.serial, leadership.recovering) else { return };
         let attested = Attested { cluster, watermark, backups: vec![backup], store: cx.store.id };
         let attestation = Attestation { attested, terms: terms.clone(), is_recovering: leadership.recovering };
         let id = cx.new_id();
@@ -144,6 +144,8 @@ impl Attester {
         };
         (self.leased, self.oldest_backup) = (self.sent, backups.first().map(|backup| backup.name));
         backups.pop();
+        // An arbiter that was missing may have been put back.
+        self.inherited.take_if(|(_, reader)| !reader.has_whole && backups.iter().any(|backup| !backup.is_partial));
         self.inherited.get_or_insert_with(|| (cx.now, BackupReader::new(backups_folder(&cluster), backups)));
         if self.due.as_ref().is_some_and(|(due, _)| due.watermark == watermark) && self.has_lease(cx) {
             self.behind_since = None;

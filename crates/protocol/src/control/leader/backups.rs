@@ -25,6 +25,9 @@ const INLINE_BYTES_MAX: usize = 512 << 10;
 const GROWTH_BYTES: usize = 256 << 10;
 const REQUESTS_MAX: usize = 16;
 
+const REMEDY: &str = "Put that back, or go on with what the survivors have, which may lack jobs and revocations: \
+    `seamline cluster recover --skip-unreadable`";
+
 /// Keeps one backup. Closed chunks are put in the store in the background, and stay in the arbiter until then.
 #[derive(Default)]
 pub struct BackupWriter {
@@ -78,10 +81,10 @@ impl BackupWriter {
     }
 
     /// The backup, whose last commit has this serial, unless it is still too large for the arbiter.
-    pub fn backup(&self, serial: u64) -> Option<Backup> {
+    pub fn backup(&self, serial: u64, is_partial: bool) -> Option<Backup> {
         (inline(&self.closed).map(|(_, bytes)| bytes.len()).sum::<usize>() <= INLINE_BYTES_MAX).then(|| {
             let chunks = self.closed.iter().cloned().chain([ChunkRef::Inline(encode(&self.open))]).collect();
-            Backup { name: self.name, serial, chunks }
+            Backup { name: self.name, serial, chunks, is_partial }
         })
     }
 
@@ -128,11 +131,17 @@ pub struct BackupReader {
     folder: String,
     /// Oldest first.
     backups: Vec<Backup>,
+    /// Whether any of them has all that was confirmed before it.
+    pub has_whole: bool,
     unread: Vec<Wanted>,
     requests: BTreeMap<u64, Wanted>,
     retry_at: Duration,
-    /// Why the last request failed, if it did.
+    /// What has last kept it from going on.
     pub error: Option<String>,
+}
+
+fn needs_backup(cx: &Context) -> bool {
+    cx.identity.as_ref().is_some_and(|identity| identity.needs_backup)
 }
 
 impl BackupReader {
@@ -144,11 +153,24 @@ impl BackupReader {
                 ChunkRef::Inline(_) => None,
             }));
         }
-        BackupReader { folder, backups, unread, requests: BTreeMap::new(), retry_at: Duration::ZERO, error: None }
+        let has_whole = backups.iter().any(|backup| !backup.is_partial);
+        BackupReader {
+            folder,
+            backups,
+            has_whole,
+            unread,
+            requests: BTreeMap::new(),
+            retry_at: Duration::ZERO,
+            error: None,
+        }
     }
 
     /// Reads on, and drafts the backups' jobs and users once it has them all. Says whether that has been done.
     pub fn restore(&mut self, cx: &mut Context, jobs: &mut Jobs) -> bool {
+        if !self.has_whole && needs_backup(cx) {
+            self.error = Some(format!("{} finds no arbiter with this cluster's backup there. {REMEDY}", cx.address()));
+            return false;
+        }
         while let Some(wanted) = self.unread.pop_if(|_| self.requests.len() < REQUESTS_MAX && cx.now >= self.retry_at) {
             let path = self.path(wanted);
             self.requests.insert(cx.store.ask(StoreOp::Get(path, None)), wanted);
@@ -156,7 +178,7 @@ impl BackupReader {
         if !self.unread.is_empty() || !self.requests.is_empty() {
             return false;
         }
-        while let Some(Backup { name, serial, chunks }) = self.backups.pop() {
+        while let Some(Backup { name, serial, chunks, .. }) = self.backups.pop() {
             let ledgers = assemble(inline(&chunks).filter_map(|(_, bytes)| decode::<Chunk>(bytes)).flat_map(|chunk| {
                 jobs.drafted_users.merge(&chunk.users.unwrap_or_default());
                 chunk.deltas
@@ -174,13 +196,16 @@ impl BackupReader {
 
     pub fn store_done(&mut self, cx: &mut Context, op: u64, outcome: &StoreOutcome) {
         let Some(wanted) = self.requests.remove(&op) else { return };
-        self.error = outcome.as_ref().err().cloned();
         match outcome {
             Ok(StoreReply::Data(bytes)) if hash64(&[bytes]) == wanted.hash => {
                 self.backups[wanted.backup].chunks[wanted.place] = ChunkRef::Inline(bytes.clone());
             }
-            Ok(_) => cx.log(format!("the store has lost {}; only the survivors may know its jobs", self.path(wanted))),
-            Err(_) => {
+            Ok(_) if !needs_backup(cx) => {
+                cx.log(format!("the store has lost {}; only the survivors may know its jobs", self.path(wanted)))
+            }
+            _ => {
+                let damage = format!("its {} is damaged or missing. {REMEDY}", self.path(wanted));
+                self.error = Some(outcome.as_ref().err().cloned().unwrap_or(damage));
                 self.unread.push(wanted);
                 self.retry_at = cx.now + cx.config.heartbeat;
             }

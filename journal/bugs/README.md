@@ -245,17 +245,27 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [J1. Seams left a trace in the labels](J1-a-trace-along-the-seams.md)
 - [J2. A job whose tiles were all poison killed every node](J2-poison-in-every-tile.md)
 - [J3. A false `resumed`](J3-a-false-resumed.md)
+- [K1: a mistyped store was the cluster's for good](K1-a-mistyped-store-was-for-good.md)
 - [K1. Ended jobs made a takeover impossible](K1-a-takeover-of-any-length.md)
 - [K2, A16, R21, S3. Records of jobs filled the nodes and etcd](K2-A16-R21-S3-one-budget-for-records.md)
+- [K2, R1: an upload that was confirmed before it was in the store](K2-R1-an-upload-confirmed-before-it-was-stored.md)
+- [K3: earlier jobs and a store that is added (partly open)](K3-earlier-jobs-and-an-added-store.md)
 - [K3. `cluster leave` deleted a disk that was not handed over](K3-leave-without-a-handover.md)
 - [A recovery by a node without `--store` gave up the cluster's store](K4-a-recovery-gave-up-the-store.md)
 - [K5. A damaged `--state` of an ended job never recovered](K5-a-damaged-state.md)
+- [K6: an outage of the store was blamed on the machines](K6-an-outage-of-the-store-blamed-the-machines.md)
 - [K6. `learn --validate --state` always failed](K6-validating-with-a-state.md)
+- [K7: a lost id disowned every result](K7-a-lost-id-disowned-every-result.md)
+- [K8, R3: a full store cannot be freed (open)](K8-R3-a-full-store-cannot-be-freed.md)
 - [K8. `cluster up` counted one disk once for each node](K8-one-disk-for-many-nodes.md)
 - [K9, R18. One job's lack of disk stopped everybody](K9-R18-a-job-runs-out-alone.md)
+- [K9: workers used up an output's tries](K9-workers-used-up-an-outputs-tries.md)
 - [K10, R19. Uploads took a node past `--disk`](K10-R19-uploads-count-against-the-disk.md)
+- [K11: a recovery passed over a damaged backup](K11-a-recovery-passed-over-a-damaged-backup.md)
 - [K11. One process waited for ever as `queued`](K11-one-process-that-queued.md)
+- [K12: an arbiter without a checksum](K12-an-arbiter-without-a-checksum.md)
 - [K12. One process went past the least `--memory` that it admitted](K12-what-one-process-needs.md)
+- [K13: a leader with another store](K13-a-leader-with-another-store.md)
 - [K13. A node's children were not counted in its memory](K13-children-and-memory.md)
 - [K14. `--state` emptied a file named `lock`, and `cluster down` stopped nothing in a moved folder](K14-a-lock-and-a-moved-folder.md)
 - [K15. The marks of forgotten jobs filled the room for records](K15-marks-of-forgotten-jobs.md)
@@ -445,7 +455,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Open: `predict` keeps another network's windows under the same version](Q42-another-network-under-one-version.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
+- [R2, K10: slow transfers were given up for ever](R2-K10-slow-transfers-given-up-for-ever.md)
 - [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)
+- [R4: old disks were shown despite the store](R4-old-disks-shown-despite-the-store.md)
 - [R5. A leader that could not read the input never recomputed a lost result](R5-a-blind-leader.md)
 - [R6. One node's `--replicas` ruled the cluster](R6-one-nodes-replicas.md)
 - [R7 and K7. With one replica, a node could never leave](R7-a-single-replica-that-leaves.md)

@@ -179,3 +179,15 @@ def test_nobody_leads_from_a_backup_that_is_only_partly_restored(etcd, up, how):
         await_halt(cluster)
         etcd.put(backup[cut:])
         check_recovery(cluster, job)
+
+
+@pytest.mark.known_bug("O12")
+def test_nobody_leads_from_an_etcd_that_has_lost_a_single_key(etcd, up):
+    with etcd.running():
+        cluster = up(3, "--etcd", etcd.urls[0])
+        users.add(cluster, "bob")
+        cluster.down()
+        (key,) = (key for key in values(etcd) if key.endswith(b"/state/users"))
+        ask(etcd, "deleterange", key=key)
+        cluster.start(*cluster.pids)
+        await_halt(cluster)

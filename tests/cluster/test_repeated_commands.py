@@ -1,0 +1,30 @@
+"""The same command with the same key finds its job, whichever nodes are up."""
+
+import pytest
+
+import jobs
+import rig
+
+
+def submit(cluster, *model):
+    return jobs.run("label", *model, "--key", "nightly", "--detach", "--cluster", cluster.folder)
+
+
+@pytest.mark.known_bug("C4")
+def test_a_job_that_was_uploaded_is_found_once_the_nodes_can_read_its_model(folders, tmp_path):
+    cluster = folders().up("--nodes", 1, "--threads", 1, roots=[])
+    model = rig.write_frustrated(tmp_path, 24, seed=1), "--max-rounds", 2
+    job = jobs.output_of(submit(cluster, *model))
+    cluster.down()
+    assert jobs.output_of(submit(cluster.up(), *model)) == job
+
+
+@pytest.mark.known_bug("C5", certain=False)
+def test_an_upload_finds_its_job_although_a_new_one_would_not_fit(up, tmp_path):
+    cluster = up(4, "--memory", "512MiB", "--disk", "56MiB")
+    model = rig.write_frustrated(tmp_path, 1000, seed=1), "--tile", 64, "--max-rounds", 2, "--upload"
+    job = jobs.output_of(submit(cluster, *model))
+    cluster.ask("watch", job.strip())
+    cluster.kill("n4")
+    rig.until(lambda: cluster.get("node")["nodes_up"] == 3, "n4 to be missed")
+    assert jobs.output_of(submit(cluster, *model)) == job

@@ -6,6 +6,7 @@ import pytest
 
 import jobs
 import rig
+import sandbox
 import users
 
 
@@ -115,3 +116,20 @@ def test_every_route_refuses_a_key_that_it_does_not_know(calm, ask, order):
         }
     assert len(found) > 30 and not {route: status for route, status in found.items() if status != 400}
     assert ask("carol", "GET", "jobs")[0] == ask("operator", "GET", f"jobs/{job}")[0] == 200
+
+
+@pytest.mark.parametrize("nodes, client", [("-40d", "+0d"), ("+0d", "+40d"), ("+40d", "+0d")])
+def test_no_time_of_day_makes_a_job_older_or_younger(folders, nodes, client, monkeypatch):
+    def clock(offset):
+        return {name: str(value) for name, value in sandbox.false_clocks().items()} | {"FAKETIME": offset}
+
+    def forget(age):
+        return jobs.succeed("forget", "--older-than", age, "--cluster", cluster.folder, env=clock(client))
+
+    with monkeypatch.context() as patch:
+        for name, value in clock(nodes).items():
+            patch.setenv(name, value)
+        cluster = folders().up("--nodes", 1, "--threads", 1)
+    cluster.follow("mosaic:8x8").job()
+    assert not forget("30d") and len(cluster.jobs()) == 1
+    assert "forgot" in rig.until(lambda: forget("1s"), "the job to be a second old")

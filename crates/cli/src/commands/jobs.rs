@@ -1,7 +1,7 @@
 //! The commands about what a cluster already has: its jobs and its nodes.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use seamline_job::{Beginning, Destination};
 use seamline_node::Client;
@@ -213,16 +213,15 @@ fn list(on: &Cluster, jobs: &[JobView]) -> Result<(), Failure> {
 impl Filter {
     /// Their statuses, oldest first.
     pub fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
-        self.among(client.jobs()?, client)
+        self.among(Client::jobs, client)
     }
 
-    fn among(&self, mut jobs: Vec<JobView>, client: &Client) -> Result<Vec<JobView>, Failure> {
+    fn among(&self, all: fn(&Client) -> Result<Vec<JobView>, Error>, client: &Client) -> Result<Vec<JobView>, Failure> {
         let user = if self.mine { Some(client.me()?.name) } else { self.user.clone() };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let mut jobs = self.older_than.map_or_else(|| all(client), |age| client.jobs_older_than(age))?;
         jobs.retain(|job| {
             user.as_ref().is_none_or(|user| job.user == *user)
                 && (self.state.is_empty() || self.state.contains(&job.state))
-                && self.older_than.is_none_or(|age| now - job.submitted > age.as_secs_f64())
         });
         Ok(jobs)
     }
@@ -238,8 +237,7 @@ impl Forget {
         let client = self.on.connect()?;
         let mut ids = if self.jobs.is_empty() {
             let filter = Filter { mine: self.filter.user.is_none(), ..self.filter };
-            let ended =
-                filter.among(client.confirmed_jobs()?, &client)?.into_iter().filter(|job| job.state.has_ended());
+            let ended = filter.among(Client::confirmed_jobs, &client)?.into_iter().filter(|job| job.state.has_ended());
             ended.map(|job| job.job.parse().map_err(Error::Invalid)).collect::<Result<_, _>>()?
         } else {
             client.find_to_end(&self.jobs)?

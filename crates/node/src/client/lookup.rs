@@ -1,5 +1,7 @@
 //! Finds a job by what a person remembers of it: its name, its key, or the start of its id.
 
+use std::time::Duration;
+
 use super::Client;
 use crate::api::{Error, JobId, JobView};
 
@@ -77,7 +79,12 @@ impl Client {
 
     /// Every job, as a leader vouches for them. Any other list may lack the job that is meant, and have its namesake.
     pub fn confirmed_jobs(&self) -> Result<Vec<JobView>, Error> {
-        self.wait(self.cluster()?.confirmed_jobs())
+        self.wait(self.cluster()?.confirmed_jobs(None))
+    }
+
+    /// Those since whose submission the cluster has run for so long, by a clock of its own that cannot be set.
+    pub fn jobs_older_than(&self, age: Duration) -> Result<Vec<JobView>, Error> {
+        self.wait(self.cluster()?.confirmed_jobs(Some(age)))
     }
 }
 

@@ -186,9 +186,11 @@ impl Remote {
     }
 
     /// The list of jobs, once etcd vouches for it.
-    pub async fn confirmed_jobs(&self) -> Result<Vec<JobView>, Error> {
+    pub async fn confirmed_jobs(&self, older_than: Option<Duration>) -> Result<Vec<JobView>, Error> {
+        let path =
+            older_than.map_or("jobs".into(), |age| format!("jobs?older_than={}", age.as_secs_f64().ceil() as u64));
         self.persist(async |node| {
-            let jobs: Vec<JobView> = json(self.nodes.request(node, Method::GET, "jobs")).await?;
+            let jobs: Vec<JobView> = json(self.nodes.request(node, Method::GET, &path)).await?;
             if jobs.iter().all(|job| job.confirmed) {
                 return Ok(jobs);
             }

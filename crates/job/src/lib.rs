@@ -13,6 +13,7 @@
 //! | `goal`, `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
 //! | `likeness` | A model without its data, for a node that must not open it |
+//! | `file_survey` | Whether a node may read all of a model's files, and whose results they are |
 //! | `engine` | The fingerprint of this build, to which every job is pinned |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units, with the engine that made them |
@@ -32,6 +33,7 @@ mod backdrop;
 mod contained;
 mod engine;
 mod evaluate;
+mod file_survey;
 mod goal;
 mod likeness;
 mod masked;
@@ -50,6 +52,7 @@ mod upload;
 pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
 pub use engine::engine;
 pub use evaluate::evaluate;
+pub use file_survey::{Authors, FileSurvey};
 pub use goal::{Goal, Settings};
 pub use likeness::Likeness;
 pub use model::{

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use seamline_job::Author;
 use seamline_protocol::{JobId, JobStatus, Sharing, SharingChange};
 
 use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
@@ -41,6 +42,18 @@ impl Service {
             return Ok(());
         }
         self.status_as_saved(job).await.map(drop)
+    }
+
+    /// A map that the cluster has published for a user is as private as the job that made it.
+    pub async fn check_sees_result(&self, output: &str, author: &Author) -> Result<(), Error> {
+        let Some(owner) = author.user.as_ref().filter(|owner| **owner != self.user.name) else { return Ok(()) };
+        if let Some(job) = author.job.as_ref().and_then(|job| job.parse().ok()) {
+            match self.check_visible(job).await {
+                Err(Error::Forbidden(_) | Error::NotFound(_)) => {}
+                verdict => return verdict,
+            }
+        }
+        Err(Error::Unreadable(format!("{output} is the result of a job of {owner}'s that is not shared with you")))
     }
 
     /// Changes whom a job is shared with.

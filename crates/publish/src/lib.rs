@@ -26,12 +26,14 @@
 //! | `intent` | Committing for a writer that was killed between two of its outputs |
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
+//! | `authorship` | For whom the files that a job wants to read were published |
 //! | `versions` | Listing the versions, and bringing one back |
 //!
 //! `journal/a-log-beside-the-output.md` has the reasons.
 
 #![forbid(unsafe_code)]
 
+mod authorship;
 mod disk;
 mod draft;
 mod files;
@@ -50,6 +52,7 @@ mod tests;
 mod upkeep;
 mod versions;
 
+pub use authorship::Authorship;
 pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
 pub use log::{Claim, Log, Standing};

@@ -95,6 +95,15 @@ impl Inputs {
         self.names.is_empty() && self.packed.is_empty() && self.ranges.is_empty()
     }
 
+    /// Visits each name, but for those of a mosaic that has only ranges.
+    pub fn for_each_name(&self, mut visit: impl FnMut(&Path) -> Result<(), InputError>) -> Result<(), InputError> {
+        self.names.iter().try_for_each(|name| visit(name.as_ref()))?;
+        self.packed.iter().try_for_each(|packed| {
+            let (text, _reservation) = unpack(packed).map_err(|why| InputError::Unreadable(why.to_string()))?;
+            text.split_terminator('\0').try_for_each(|name| visit(name.as_ref()))
+        })
+    }
+
     /// These and some more.
     pub fn and(mut self, more: Inputs) -> Inputs {
         self.names.extend(more.names);

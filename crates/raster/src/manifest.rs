@@ -163,6 +163,11 @@ impl<T: DeserializeOwned> Parts<T> {
         Ok(Parts { manifest: manifest.clone(), place: place.clone(), kept, describe_again, has_described_again })
     }
 
+    /// The first row and column of each square that has a part.
+    pub fn corners(&self) -> impl Iterator<Item = [u64; 2]> {
+        self.manifest.parts.iter().map(|part| part.at)
+    }
+
     /// The squares that touch `rect`.
     pub fn squares(&self, rect: Rect) -> impl Iterator<Item = Rect> + use<T> {
         rects::cells(rect, self.manifest.square[0], self.manifest.square[1])

@@ -75,6 +75,7 @@ pub(super) enum Request {
     },
     Backdrop([u64; 2], u32),
     StoredBytes,
+    SurveyFiles(seamline_job::FileSurvey),
     Output(Json<Call>),
     /// Its answer is that of an output.
     Piece(PieceStep),
@@ -99,6 +100,7 @@ pub(super) enum Answer {
     Confidence(Vec<f32>),
     Picture(Bytes),
     StoredBytes(Option<u64>),
+    Authors(seamline_job::Authors),
     Output(Json<Result<serde_json::Value, Fault>>),
 }
 

@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use seamline_job::{Conditionals, Confidence, Measure, Spec};
+use seamline_job::{Authors, Conditionals, Confidence, FileSurvey, Measure, Spec};
 use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
 use seamline_protocol::Claim;
 
@@ -91,6 +91,17 @@ impl Subject {
         }
         match self.call(|| Request::StoredBytes).map_err(|setback| setback.of("looking at the input"))? {
             Answer::StoredBytes(bytes) => Ok(bytes),
+            _ => unreachable!("each request has one kind of answer"),
+        }
+    }
+
+    /// See [`FileSurvey::of`].
+    pub fn survey_files(&self, survey: FileSurvey) -> Result<Authors, InputError> {
+        if !child::is_allowed() {
+            return survey.of(&Spec::decode(&self.spec)?.source, self.blobs.clone());
+        }
+        match self.call(|| Request::SurveyFiles(survey)).map_err(|setback| setback.of("looking at the input"))? {
+            Answer::Authors(authors) => Ok(authors),
             _ => unreachable!("each request has one kind of answer"),
         }
     }

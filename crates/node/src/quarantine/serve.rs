@@ -139,6 +139,9 @@ impl Input {
             }
             Request::Piece(step) => Answer::Output(Json(self.store(step))),
             Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
+            Request::SurveyFiles(survey) => {
+                Answer::Authors(survey.of(&Spec::decode(&self.spec)?.source, self.parent.clone())?)
+            }
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
             Request::Confidence { measure, rect, labels } => {
                 let conditionals = self.conditionals()?;

@@ -1,0 +1,116 @@
+"""A node reads with its own rights, and shows a user neither a secret nor another user's result."""
+
+import json
+
+import numpy as np
+import pytest
+
+import jobs
+import rasters
+import rig
+import users
+
+AS_SCORES = {"scores": "probabilities", "smoothing": 0}
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("root")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory, root):
+    cluster = rig.Cluster(tmp_path_factory.mktemp("others") / "cluster")
+    try:
+        cluster.up("--nodes", 1, "--threads", 1, "--allow-write", root, roots=[])
+        cluster.tokens = {name: users.add(cluster, name) for name in ("ada", "bob")}
+        (cluster.folder / "bob").write_text(cluster.tokens["bob"])
+        yield cluster
+    finally:
+        cluster.close()
+
+
+def post(cluster, user, path, body):
+    def attempt():
+        status, text = users.ask(cluster.addresses()[0], cluster.tokens[user], "POST", path, body)
+        return status not in (None, 503) and (status, text.decode())
+
+    return rig.until(attempt, "a final answer")
+
+
+def publish_for_ada(cluster, path, goal="marginals"):
+    scores = rasters.write(path.parent / "scores.tiff", np.random.default_rng(1).normal(size=(3, 16, 16)).astype("f4"))
+    order = {"key": str(path), "goal": goal, "model": str(scores), "reading": {"scores": "logits"}}
+    order |= {"output": {"path": str(path)}}
+    job = json.loads(post(cluster, "ada", "jobs", order)[1])["job"]
+    rig.until(lambda: users.state(cluster, job) == "done", "Ada's map")
+    return job
+
+
+@pytest.mark.parametrize("ending", ["txt", "json", "uai", "vrt"])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("form", ["%s\r\n", "export SEAMLINE_TOKEN=%s\n", '{"classes":"%s"}', "# Ada's\n%s\n"])
+def test_no_root_opens_a_file_with_a_token_anywhere_in_it(cluster, root, form, encoding, ending):
+    (file := root / f"notes.{ending}").write_text(form % cluster.tokens["ada"], encoding)
+    for order in ({"model": str(file)}, {"model": "mosaic:8x8", "reading": {"legend": str(file)}}):
+        status, text = post(cluster, "bob", "check", {"key": "k", "reading": AS_SCORES} | order)
+        assert status != 200 and cluster.tokens["ada"][-30:] not in text
+
+
+def test_a_node_quotes_no_line_of_a_text_file(cluster, root):
+    (file := root / "passwords.txt").write_text("# the archive\nopen-sesame\n" * 1000)
+    status, text = post(cluster, "bob", "check", {"key": "k", "model": str(file), "reading": AS_SCORES})
+    assert status != 200 and "open-sesame" not in text and "passwords.txt" in text
+
+
+@pytest.mark.parametrize(
+    "output, read",
+    [
+        ("a.tif", "a.tif"),
+        ("a.tif", "*.tif"),
+        ("a.tif", "link.tiff"),
+        ("a.zarr", "a.zarr"),
+        ("a.vrt", "a.vrt"),
+        ("a.vrt", "a.vrt.pieces/*/*.tif"),
+    ],
+)
+def test_a_published_map_is_an_input_only_for_those_who_see_its_job(cluster, root, tmp_path, output, read):
+    (folder := root / tmp_path.name).mkdir()
+    job = publish_for_ada(cluster, folder / output)
+    (folder / "link.tiff").symlink_to(output)
+    order = {"key": tmp_path.name, "model": str(folder / read), "reading": AS_SCORES}
+    for route in ("check", "estimate", "jobs"):
+        status, text = post(cluster, "bob", route, order)
+        assert status != 200 and "not shared with you" in text
+    assert post(cluster, "ada", "check", order)[0] == 200
+
+    post(cluster, "ada", f"jobs/{job}/share", {"add": ["bob"]})
+    assert post(cluster, "bob", "jobs", order)[0] == 200
+    post(cluster, "ada", f"jobs/{job}/share", {"remove": ["bob"]})
+    assert post(cluster, "bob", "jobs", order)[0] == 200, "a repeat finds its job"
+    assert post(cluster, "bob", "jobs", order | {"key": "another"})[0] != 200
+
+
+def labels_of_an_upload(cluster, out, *model):
+    login = "--cluster", cluster.folder, "--token-file", cluster.folder / "bob"
+    ended = jobs.run("label", *model, "-o", out, *login, timeout=rig.HANG_SECONDS)
+    assert ended.returncode == 0 and "upload" in ended.stderr + ended.stdout, ended.stderr
+    return np.load(out)
+
+
+def test_whoever_can_read_anothers_map_with_their_own_rights_uploads_it(cluster, root, tmp_path):
+    publish_for_ada(cluster, root / "pins.tif", "label")
+    model = root / "scores.tiff", *rasters.LOGITS, "--pins", root / "pins.tif"
+    assert np.array_equal(labels_of_an_upload(cluster, tmp_path / "out.npy", *model), jobs.label(*model).labels)
+
+
+@pytest.mark.parametrize("model", ["*.tif", "list.txt"])
+def test_a_mosaic_is_uploaded_if_any_of_its_files_lies_outside_the_roots(cluster, root, tmp_path, model):
+    (folder := root / tmp_path.name).mkdir()
+    scores = np.random.default_rng(1).normal(size=(2, 3, 32, 32)).astype("f4")
+    rasters.write(folder / "a.tif", scores[0])
+    rasters.write(tmp_path / "b.tif", scores[1], transform=rasters.TRANSFORM @ rasters.Affine.translation(32, 0))
+    (folder / "b.tif").symlink_to(tmp_path / "b.tif")
+    (folder / "list.txt").write_text(f"a.tif\n{tmp_path / 'b.tif'}\n")
+    model = folder / model, *rasters.LOGITS
+    assert np.array_equal(labels_of_an_upload(cluster, tmp_path / "out.npy", *model), jobs.label(*model).labels)

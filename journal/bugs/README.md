@@ -71,6 +71,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A second power cut during an automatic recovery stopped the cluster](B4-a-member-that-never-had-a-log.md)
 - [B5. A disk that took writes and failed every read went on counting](B5-a-disk-that-fails-every-read.md)
 - [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
+- [C4: a key's job is not found once its model goes another way](C4-a-key-and-the-way-of-its-model.md)
+- [C5: a repeated upload is refused for its size](C5-a-repeated-upload-that-would-not-fit.md)
 - [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
@@ -147,6 +149,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
 - [F106, F107, F108. Three faults that the log beside the output left open](F106-F107-F108-what-the-log-left-open.md)
 - [G1. Jobs that waited for disk kept the leader busy](G1-jobs-that-wait-for-disk.md)
+- [G3: a token quoted from a list](G3-a-token-quoted-from-a-list.md)
 - [G4: a name taken for the start of an id](G4-a-name-taken-for-the-start-of-an-id.md)
 - [G7: a repeated submission shares its job again](G7-a-repeat-that-shares-again.md)
 - [A name that was once a user's gave a right to another's map](G8-a-name-that-was-once-ones-own.md)
@@ -449,6 +452,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
 - [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)
 - [Q25. A lost result was not made again from the same bytes](Q25-the-same-bytes-under-a-new-time.md)
+- [Q33: a revoked token on a node that is cut off](Q33-a-revoked-token-on-a-node-apart.md)
+- [Q34: another's map as an input](Q34-anothers-map-as-an-input.md)
+- [Q35: others' jobs in a reason](Q35-others-jobs-in-a-reason.md)
 - [A file that took OUT's name at the last moment was lost](Q38-a-file-that-takes-the-name.md)
 - [A killed writer left a new confidence beside the old map](Q39-a-map-and-its-confidence.md)
 - [Two hurried runs deleted the last converged map](Q41-the-last-converged-map.md)
@@ -557,6 +563,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
 - [U1. A Python result held another job's labels or weights](U1-a-result-found-by-name.md)
 - [U2. A second `ray.start` stopped a sound cluster](U2-a-second-start-on-ray.md)
+- [U3: a mosaic judged by its first file](U3-a-mosaic-judged-by-its-first-file.md)
 - [U4. The page showed a failed job as `converged`](U4-a-failed-job-shown-as-converged.md)
 - [U5. A Python client did not outlast the node in its URL](U5-the-node-in-the-url.md)
 - [U6. On Ray, a node whose folder was removed never came back](U6-a-keeper-without-its-folder.md)
@@ -570,6 +577,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U14. Through a tunnel no raster could be written](U14-a-raster-through-a-tunnel.md)
 - [U15. A legend in a dict had a shared raster uploaded](U15-a-legend-in-a-dict.md)
 - [U16. Equal calls of `learn` wrote different bytes](U16-a-temporary-folder-in-the-weights.md)
+- [U17: an age by two clocks](U17-an-age-by-two-clocks.md)
 - [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
 - [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)
 - [V3. A road narrower than a pixel became scattered dashes](V3-a-road-in-dashes.md)

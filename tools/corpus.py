@@ -24,8 +24,9 @@ WINDOW, HALO = 32, 8
 
 
 def having(part: str) -> list[str]:
-    """The releases that have stored this part."""
-    return [release for release in RELEASES if (FOLDER / release / f"{part}.tar.xz").exists()]
+    """The releases that have stored `own_etcd`, `versions`, `updates` or `store`."""
+    lacking = {"own_etcd": ["0.4.0"], "versions": [*CONVERTED, "0.4.0"]}.get(part, [*CONVERTED, "0.4.0-early"])
+    return [release for release in RELEASES if release not in lacking]
 
 
 def version(release: str) -> str:

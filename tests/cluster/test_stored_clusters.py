@@ -131,12 +131,14 @@ def test_a_cluster_with_a_store_serves_its_results_and_updates_its_map(unpack, t
         for name, value in bucket.env().items():
             monkeypatch.setenv(name, value)
         cluster.up().check_all()
-        done = jobs.events_of(jobs.output_of(cluster.run_as("user", *cluster.expected["command"].split(), "--update")))[
-            -1
-        ]
+        command = *cluster.expected["command"].split(), "--update"
+        updates = [jobs.events_of(jobs.output_of(cluster.run_as("user", *command)))[-1] for _ in range(2)]
         cluster.down()
     before = cluster.expected["jobs"]["published"]["report"]
-    assert (done["update"]["changed_tiles"], done["score"]) == (0, before["score"])
+    # A proof of 0.4.0 does not say what its input's bytes stood for, so its nine tiles are solved once more.
+    assert [done["update"]["changed_tiles"] for done in updates] == [9 if cluster.release == "0.4.0" else 0, 0]
+    assert {done["score"] for done in updates} == {before["score"]}
+    assert not any(done["update"]["changed_pixels"] for done in updates)
 
 
 @pytest.mark.parametrize("release", ["0.3.0"])

@@ -165,6 +165,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Deceptive and unusual inputs](deceptive-and-unusual-inputs.md) | Whether the readers were mended for each kind of fault, or only for the reported files |
 | [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
 | [Four hundred nodes](four-hundred-nodes.md) | Where do the rented seconds go on 50 machines? |
+| [Leads that are left](leads-that-are-left.md) | Where the next tester should look |
 | [One typed layer, one controller, and why four seam protocols stay](one-typed-layer.md) | What six programs can share, and why four seam protocols stay apart |
 | [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |
 | [Six seeds of a hundred thousand](six-seeds.md) | Where a node held memory that nobody counted |

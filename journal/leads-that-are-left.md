@@ -1,0 +1,47 @@
+# Leads that are left
+<!-- Checking and measuring: Where the next tester should look -->
+
+Testers and fixers noted these while they worked on 0.5.0. They come from reading, or from a single run. None has a test.
+
+## Outputs and updates
+
+- An expired version is deleted without a second look, so an edit made after its expiry would be lost.
+- The run after a killed writer expires the last map that anybody saw.
+- A failed deletion inside a batch of Azure's is not repeated.
+- `rasterize --legend` writes no class names, so its raster may pin the wrong class under a recoded legend.
+- `areas` of a `.png` without a legend counts no data as the class 255.
+- Under `never_beside` with `--tile 32`, an update stalled at 2.2% where a fresh run converged.
+- A pin on a class of float probability 0 gets a finite score.
+- Updates were not tried in object stores, on Ray, with large manifests, two at once, or under cuts of the network.
+
+## Inputs and learning
+
+- Joining band 1 of one file to band 2 of another in xarray takes the first's names.
+- Not tried: a mask after `astype`, int8 beside int32 in a mosaic, EPSG:4979, names in Latin-1, sliver polygons, and infinite logits.
+- A report of `unfamiliar: 1` refuses nothing by itself.
+
+## The cluster
+
+- `fetch` gives up after a minute, though its lost result is being made again.
+- `take_lack_of_runners` needs every node to have tried the input. If one is too small for a shard, a job with a changed input may pause for ever.
+- `fetch --state` may call a result lost when one read takes over 12 s.
+- `verdicts::review` clears a final verdict. If the input or the engine is gone, a fetch may then be unavailable for ever, and never refused.
+- Watchers that wait for a turn keep their deadline of 12 s.
+- The second fix of D7 has only a unit test. The simulator's seeds 420001502, 16620006610 and 8007155237 were not run again, nor were the check's 233279, 317499 and 300872.
+- A submission with `share` whose token is revoked between its two steps may get 401, though its job exists.
+- A revoked operator's detached job loses its right to replace a map.
+
+## Clusters with a store
+
+- One node with a stray `--store` may claim the lead after an outage, and shut the others out. Four tries did not show it.
+- Keys that may not list are accepted. After a change of leader, a job then waits for "lost copies".
+- A store that takes 4.5 s for every answer stops the cluster.
+- A running leader does not check its backup's chunks.
+- A withdrawal that the old side of a recovery committed but never attested may be imported later, and undo a newer share.
+- `drain` counts workers as machines, so with three core nodes it waits and does not refuse.
+- `cluster recover` says that what only the missing machines knew is lost, even with a store.
+- Not tried: your own etcd with a store, learning across a recovery, keys that expire, Azure, Google, and backups of many megabytes.
+
+## What the last record did not check
+
+An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults, was made before these fixes. It showed no wrong bit and no loss. It had no true power cut, no failing or full disk, no wrong clock and no delay. It did not check promises 3 and 27 directly, recoveries without a store, your own etcd, upgrades, turnover, most deadlines, fair shares, roots, browsers, or a map that is read while it is written.

@@ -31,3 +31,5 @@ With the least memory that admitted it, 76 MiB, one job peaked at 71 to 79 MiB. 
 A node that stutters gives up the lead, and many tests look up the leader once and go on to rely on it. On a machine that stalls single nodes for a third of a second, some of those can fail. A node that is too small for the cluster's records peaks at 121 to 123 MiB of its 128 before it stops, which is steady but leaves little for a larger program.
 
 Fixed seeds mean that CI tries no new cases. Somebody has to set `SEAMLINE_TEST_SEED` and `PROPTEST_RNG_SEED` now and then.
+
+`test_a_crowd_shares_one_session_so_that_its_solvers_give_way` failed once, at a load of about 190, while builds beside it had been given ten to twenty times a session's weight. Its 33 nodes and five members of etcd share one session, and so had a small part of one core. The log shows a member that was killed for hanging, and a cluster that was not ready in 120 s. We take starvation for the cause, but did not stage it again. The test is unchanged.

@@ -154,7 +154,13 @@ def with_its_group(own: Metadata, array: Any) -> Metadata:
         if found is not None:
             values = np.asarray(found[...]) if found.ndim else np.zeros(())
             coordinates[key] = plain_coordinate([key] * values.ndim, values, plain(dict(found.attrs)))
-    shared = {key: plain(entry) for group in groups[::-1] for key, entry in group.attrs.items()}
+    # A group further up may hold the same place at several resolutions.
+    shared = {
+        key: plain(entry)
+        for group in groups[::-1]
+        for key, entry in group.attrs.items()
+        if group is groups[0] or "transform" not in key.lower()
+    }
     placed = replace(own, coordinates=coordinates, group_attributes=shared)
     if "grid_mapping" in own.attributes and not groups and None in placed.georeference():
         raise BadInput(f"{own.name} is a Zarr array without the group that has its place; give the group's path")

@@ -105,6 +105,11 @@ def if_it_holds(kind: np.dtype[Any] | None, values: Array) -> np.dtype[Any] | No
     return kind if all(map(np.all, is_held)) else None
 
 
+def exceeds_one(values: Array) -> bool:
+    """Floats from 0 to 1 may have been scaled since they were integers, which leaves their encoding as it was."""
+    return any((band > 1).any() for band in values)
+
+
 def overmasked_value(value: Any) -> float | None:
     """What NaN stands for in a pixel whose other bands have data, if anything.
 

@@ -202,15 +202,11 @@ class Cluster:
     def count_in_logs(self, words):
         return sum(log.read_text(errors="replace").count(words) for log in self.folder.glob("logs/*.log"))
 
-    def recover(self, at=None):
-        """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL.
-
-        If it says that a survivor cannot read its data, the operator goes on without that."""
+    def recover(self, at=None, skip_unreadable=False):
+        """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL."""
         where = f"https://{self.nodes()[at]['address']}" if at else self.folder
         command = "cluster", "recover", where, "--token-file", self.credentials / "operator.token", "--json"
-        first = jobs.run(*command, timeout=HANG_SECONDS)
-        is_held_up = first.returncode and "--skip-unreadable" in first.stderr
-        return json.loads(succeed(*command, "--skip-unreadable") if is_held_up else jobs.output_of(first))
+        return json.loads(succeed(*command, *["--skip-unreadable"] * skip_unreadable))
 
     def disk(self, name):
         return self.folder / name

@@ -448,7 +448,7 @@ def test_recover_does_not_take_data_of_etcd_that_gives_errors_for_none(faults, u
     for data in cluster.folder.glob("n*/etcd/*/data"):
         faults.add("fail", data)
     cluster.start(*cluster.pids)
-    assert len(cluster.recover()["unread"]) == len(list(cluster.folder.glob("n*/unread-etcd-*/data"))) == 3
+    assert len(cluster.recover(skip_unreadable=True)["unread"]) == len(list(cluster.folder.glob("n*/unread-etcd-*/data"))) == 3
 
 
 def test_cluster_up_makes_no_new_cluster_in_place_of_one_whose_file_gives_errors(faults, up):

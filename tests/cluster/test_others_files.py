@@ -114,3 +114,36 @@ def test_a_mosaic_is_uploaded_if_any_of_its_files_lies_outside_the_roots(cluster
     (folder / "list.txt").write_text(f"a.tif\n{tmp_path / 'b.tif'}\n")
     model = folder / model, *rasters.LOGITS
     assert np.array_equal(labels_of_an_upload(cluster, tmp_path / "out.npy", *model), jobs.label(*model).labels)
+
+
+@pytest.mark.parametrize("is_shared", [pytest.param(True, id="control"), pytest.param(False, id="private")])
+def test_published_weights_are_an_input_only_for_those_who_see_their_job(cluster, root, tmp_path, is_shared):
+    truth, logits = rasters.speckled(1, 32, 32, 3, 8)
+    (scene := root / tmp_path.name / "scenes/a").mkdir(parents=True)
+    features = rasters.write(scene / "features.tif", logits)
+    rasters.write(scene / "annotations.tif", truth)
+    weights = root / tmp_path.name / "weights.json"
+    adas = {"key": tmp_path.name, "goal": "learn", "model": str(scene.parent), "reading": {"scores": "logits"}}
+    adas |= {"config": {"max_rounds": 5, "labels": 3}, "output": {"path": str(weights)}, "share": ["bob"] * is_shared}
+    status, text = post(cluster, "ada", "jobs", adas)
+    assert status == 200, text
+    job = json.loads(text)["job"]
+    rig.until(lambda: users.state(cluster, job) == "done", "Ada's weights")
+    weights.chmod(0o600)
+
+    bobs = {"key": tmp_path.name, "model": str(features), "reading": {"weights": str(weights)}}
+    status, text = post(cluster, "bob", "jobs", bobs)
+    assert (status == 200) == is_shared, text
+
+
+@pytest.mark.parametrize("readers", [pytest.param([], id="control"), pytest.param(["bob"], id="next job shared")])
+def test_a_kept_version_goes_by_its_own_job(cluster, root, tmp_path, readers):
+    (folder := root / tmp_path.name).mkdir()
+    publish_for_ada(cluster, out := folder / "map.tif")
+    order = {"key": tmp_path.name, "goal": "marginals", "model": str(folder / "scores.tiff"), "share": readers}
+    order |= {"reading": {"scores": "logits", "smoothing": 0.5}, "output": {"path": str(out)}}
+    job = json.loads(post(cluster, "ada", "jobs", order)[1])["job"]
+    rig.until(lambda: users.state(cluster, job) == "done", "Ada's second map")
+    (kept,) = folder.glob(".seamline/map.tif/kept/1-*/map.tif")
+    status, text = post(cluster, "bob", "jobs", {"key": tmp_path.name, "model": str(kept), "reading": AS_SCORES})
+    assert status != 200 and "not shared with you" in text

@@ -68,7 +68,7 @@ def test_what_could_not_be_read_during_a_recovery_is_imported_once_it_can(faults
         faults.add("fail", path)
     lose_etcd(cluster)
     rig.until(lambda: cluster.count_in_logs("until it can be read") >= len(segments), "the files to be set aside")
-    cluster.recover()
+    cluster.recover(skip_unreadable=True)
     tokens = [token, *(users.add(cluster, name) for name in new_users)]
     later = finish(cluster, "n1", "after the recovery")
     all_serve(cluster, later)

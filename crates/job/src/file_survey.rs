@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use seamline_io::access;
@@ -17,17 +17,19 @@ use crate::{Blobs, Source, is_url};
 pub type Authors = Vec<(String, Author)>;
 
 /// How far the look goes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct FileSurvey {
     /// Whether to go by the mosaics' manifests too, as a reader does. Their lists of names are only the client's word.
     pub reads_manifests: bool,
     /// Whether to read the logs beside the files.
     pub finds_authors: bool,
+    /// A file of weights that the node has read. The model has only its content.
+    pub weights: Option<PathBuf>,
 }
 
 impl FileSurvey {
     /// Fails unless this process may read every file of a model. Gives the published outputs among them.
-    pub fn of(self, source: &Source, blobs: Arc<dyn Blobs>) -> Result<Authors, InputError> {
+    pub fn of(&self, source: &Source, blobs: Arc<dyn Blobs>) -> Result<Authors, InputError> {
         let Some(model) = source.shared() else { return Ok(Vec::new()) };
         let (mut authorship, mut seen) = (Authorship::default(), BTreeSet::new());
         let mut look_at = |name: &Path| -> io::Result<()> {
@@ -50,7 +52,7 @@ impl FileSurvey {
             }
         };
         let inputs = model.about().inputs;
-        model.files().iter().try_for_each(|name| visit(name))?;
+        model.files().iter().chain(&self.weights).try_for_each(|name| visit(name))?;
         inputs.for_each_name(&mut visit)?;
         if self.reads_manifests {
             source.fetch_manifests_from(&blobs);

@@ -32,3 +32,6 @@ pub fn note_on_client(headers: &HeaderMap) -> String {
 fn other_in(headers: &HeaderMap) -> Option<&str> {
     Some(headers.get(HEADER).and_then(|it| it.to_str().ok()).unwrap_or(UNNAMED)).filter(|&theirs| theirs != RELEASE)
 }
+
+/// Says which age all jobs of a list have. A node up to 0.4.0 ignores the filter, lists every job, and lacks this header.
+pub(crate) const AGE_HEADER: &str = "seamline-older-than";

@@ -15,8 +15,8 @@ use crate::state::Author;
 /// Collects the authors of many files. It lists each folder's logs once, and reads each log once.
 #[derive(Default)]
 pub struct Authorship {
-    /// For each folder, the outputs in it whose logs have yet to be read.
-    unread: HashMap<String, HashSet<String>>,
+    /// For each folder, the outputs in it whose logs have yet to be read, and apart from those the same for kept versions.
+    unread: HashMap<(String, bool), HashSet<String>>,
     authors: Vec<(String, Author)>,
 }
 
@@ -28,14 +28,14 @@ impl Authorship {
         // A bucket's name is no output's.
         for at in if file.contains("://") { 3 } else { 1 }..parts.len() {
             if let Some(name) = output_of(&parts[at..]) {
-                self.add_output(&parts[..at].join("/"), name)?;
+                self.add_output(&parts[..at].join("/"), name, parts[at] == HIDDEN)?;
             }
         }
         Ok(())
     }
 
-    fn add_output(&mut self, folder: &str, name: &str) -> io::Result<()> {
-        let unread = match self.unread.entry(folder.into()) {
+    fn add_output(&mut self, folder: &str, name: &str, is_kept: bool) -> io::Result<()> {
+        let unread = match self.unread.entry((folder.into(), is_kept)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert(outputs_in(folder)?),
         };
@@ -44,7 +44,8 @@ impl Authorship {
         }
         let output = format!("{folder}/{name}");
         let state = Log::unread(output.as_ref()).map_err(io::Error::other)?.reread()?.tail;
-        let versions = [&state.current, &state.replaced].into_iter().flatten();
+        let versions =
+            [&state.current, &state.replaced].into_iter().flatten().chain(state.previous.iter().filter(|_| is_kept));
         self.authors.extend(versions.map(|version| (output.clone(), version.author.clone())));
         Ok(())
     }

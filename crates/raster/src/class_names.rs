@@ -9,6 +9,8 @@ use serde_json::Value;
 /// What stands between the words of a band's name.
 const SEPARATORS: [char; 11] = [' ', '_', '-', ':', '.', '/', '=', '(', ')', '[', ']'];
 
+const AFFIX_WORDS_MAX: usize = 4;
+
 /// Codes with the names of their classes, as far as those are known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClassNames(BTreeSet<(u16, String)>);
@@ -20,23 +22,36 @@ pub(crate) fn folded(name: &str) -> String {
 
 /// The same for all ways to type a name. In one of a letter or two, such as a soil's or a climate's, the case may count.
 pub(crate) fn plain(name: &str) -> String {
-    if name.len() > 2 { folded(name).replace(SEPARATORS, "") } else { name.into() }
+    if name.len() <= 2 {
+        return name.into();
+    }
+    let name = folded(name);
+    let is_digit = |at: usize| name.as_bytes().get(at).is_some_and(u8::is_ascii_digit);
+    // The codes 1.11 and 11.1 differ.
+    let is_in_a_code = |at: usize, sign| ".:/".contains(sign) && is_digit(at.wrapping_sub(1)) && is_digit(at + 1);
+    name.char_indices()
+        .filter(|&(at, it)| !SEPARATORS.contains(&it) || is_in_a_code(at, it))
+        .map(|(_, it)| it)
+        .collect()
 }
 
-/// What each of a raster's bands may be called elsewhere: its [`plain`] name, and that without the words which begin or
-/// end all of them, such as the `prob` in `prob_water` and `prob_trees`.
+/// What each of a raster's bands may be called elsewhere: its [`plain`] name, and that without any number of the words which
+/// begin or end all of them, such as the `prob` in `prob_water` and `prob_trees`. A single band may drop its first word.
 pub(crate) fn spellings(bands: &[String]) -> Vec<BTreeSet<String>> {
     let words: Vec<Vec<&str>> =
         bands.iter().map(|band| band.split(SEPARATORS).filter(|it| !it.is_empty()).collect()).collect();
     let named = || words.iter().filter(|words| !words.is_empty());
-    let shared = |count: fn(&[&str], &[&str]) -> usize| {
-        named().zip(named().skip(1)).map(|(a, b)| count(a, b)).min().unwrap_or(0)
-    };
+    let shared = |count: fn(&[&str], &[&str]) -> usize| named().zip(named().skip(1)).map(|(a, b)| count(a, b)).min();
     let before = shared(|a, b| a.iter().zip(b).take_while(|(a, b)| a == b).count());
+    let before = before.unwrap_or(usize::from(bands.len() == 1));
     let after = shared(|a, b| a.iter().rev().zip(b.iter().rev()).take_while(|(a, b)| a == b).count());
+    // A name may be a whole sentence.
+    let counts = |shared: usize| (0..shared.min(AFFIX_WORDS_MAX)).chain([shared]);
     let of_band = |(band, words): (&String, &Vec<&str>)| {
-        let stem = words.get(before..words.len().saturating_sub(after)).unwrap_or_default().concat();
-        [plain(band), plain(&stem)].into_iter().filter(|it| !it.is_empty()).collect()
+        let cuts = counts(before).flat_map(|start| counts(after.unwrap_or(0)).map(move |end| (start, end))).skip(1);
+        let stems = cuts.filter_map(|(start, end)| words.get(start..words.len().saturating_sub(end)));
+        let stems = stems.flat_map(|stem| [plain(&stem.concat()), plain(&stem.join("."))]);
+        stems.chain([plain(band)]).filter(|it| !it.is_empty()).collect()
     };
     bands.iter().zip(&words).map(of_band).collect()
 }

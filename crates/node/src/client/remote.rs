@@ -190,7 +190,14 @@ impl Remote {
         let path =
             older_than.map_or("jobs".into(), |age| format!("jobs?older_than={}", age.as_secs_f64().ceil() as u64));
         self.persist(async |node| {
-            let jobs: Vec<JobView> = json(self.nodes.request(node, Method::GET, &path)).await?;
+            let answer = send(self.nodes.request(node, Method::GET, &path)).await?;
+            if older_than.is_some() && !answer.headers().contains_key(crate::release::AGE_HEADER) {
+                return Err(Error::Refused(format!(
+                    "the cluster runs Seamline 0.4.0 or earlier, which cannot tell Seamline {} the age of a job; upgrade it first",
+                    crate::release::RELEASE
+                )));
+            }
+            let jobs: Vec<JobView> = answer.json().await.map_err(broken)?;
             if jobs.iter().all(|job| job.confirmed) {
                 return Ok(jobs);
             }

@@ -100,7 +100,10 @@ impl Subject {
         if !child::is_allowed() {
             return survey.of(&Spec::decode(&self.spec)?.source, self.blobs.clone());
         }
-        match self.call(|| Request::SurveyFiles(survey)).map_err(|setback| setback.of("looking at the input"))? {
+        match self
+            .call(|| Request::SurveyFiles(survey.clone()))
+            .map_err(|setback| setback.of("looking at the input"))?
+        {
             Answer::Authors(authors) => Ok(authors),
             _ => unreachable!("each request has one kind of answer"),
         }

@@ -26,12 +26,13 @@ pub(super) fn arrays(store: &Place, is_known: bool) -> Result<Vec<(Place, Json)>
     }
     let coordinates: BTreeSet<_> =
         arrays.iter().flat_map(|(_, array)| coordinates_of(array)).map(str::to_owned).collect();
-    let is_a_coordinate = |name: String| {
+    let is_a_coordinate = |name: String, array: &Json| {
+        let has_corners = array.value["shape"].as_array().and_then(|it| it.last()).is_some_and(|it| it == 2 || it == 4);
         coordinates.contains(&name)
             || PLACES_OF_PIXELS.as_flattened().contains(&&*name)
-            || ["_bnds", "_bounds"].iter().any(|ending| name.ends_with(ending))
+            || (has_corners && ["_bnds", "_bounds"].iter().any(|ending| name.ends_with(ending)))
     };
-    arrays.retain(|(place, _)| !is_a_coordinate(place.file_name()));
+    arrays.retain(|(place, array)| !is_a_coordinate(place.file_name(), array));
     let rank = |array: &Json| array.value["shape"].as_array().map_or(0, Vec::len).min(3);
     let most = arrays.iter().map(|(_, array)| rank(array)).max().unwrap_or(0).max(2);
     arrays.retain(|(_, array)| rank(array) >= if is_known { most } else { 2 });

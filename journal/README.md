@@ -186,8 +186,10 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [Typed bindings](typed-bindings.md) | How one struct became both a flag and a keyword, and why that added code |
+| [Verdicts on the narrowings](verdicts-on-the-narrowings.md) | Which limits in the documents are breaches of a promise |
 | [Watching a running job, and telling jobs apart](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [What 0.4.0 gained](what-0-4-0-gained.md) | How this release compares with 0.3.0 and with the baseline, and what each change gained by itself |
+| [What the fixes of 0.5.0 cost](what-the-fixes-of-0-5-0-cost.md) | What the fixes of 0.5.0 cost in speed, availability and formats |
 | [What the redesigns cost](what-the-redesigns-cost.md) | Whether the log beside OUT, tagged records and the checks of inputs made anything slower |
 
 | Many bugs at once | |

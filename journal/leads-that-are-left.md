@@ -8,7 +8,10 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - An expired version is deleted without a second look, so an edit made after its expiry would be lost.
 - The run after a killed writer expires the last map that anybody saw.
 - A failed deletion inside a batch of Azure's is not repeated.
-- `rasterize --legend` writes no class names, so its raster may pin the wrong class under a recoded legend.
+- In a store, a Python result's picture in a notebook shows whatever map is there now. `weights=result` checks the file, and then passes its name.
+- A restore in a store puts `.msk` in place after the map. An update may keep overviews that another program has rewritten.
+- Two changed tests are weaker than they were. `test_only_the_pieces_with_new_pins_are_written[zarr]` would pass if every chunk were encoded again. Late requests to a new name, in a store that heeds only the conditions of puts, are tested for one `.tif` alone.
+- The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
 - `areas` of a `.png` without a legend counts no data as the class 255.
 - Under `never_beside` with `--tile 32`, an update stalled at 2.2% where a fresh run converged.
 - A pin on a class of float probability 0 gets a finite score.
@@ -18,6 +21,11 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 - Joining band 1 of one file to band 2 of another in xarray takes the first's names.
 - Not tried: a mask after `astype`, int8 beside int32 in a mosaic, EPSG:4979, names in Latin-1, sliver polygons, and infinite logits.
+- Of two byte classes of 0 and 255, the second tagged as alpha, one becomes holes. A guide's alpha of 65,280 is refused.
+- A `class` coordinate of 1, 2, 3 takes a legend with the values 3, 1, 2.
+- A boolean one-hot array is read as 1/255, but as certain once it has a mask.
+- A client remembers nodes by their URL alone, so a tunnel to another cluster inherits the old addresses.
+- Nobody has attacked the fixes of tunnels, METIS under signals, tmpfs, the page or Ray.
 - A report of `unfamiliar: 1` refuses nothing by itself.
 
 ## The cluster
@@ -29,6 +37,7 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - Watchers that wait for a turn keep their deadline of 12 s.
 - The second fix of D7 has only a unit test. The simulator's seeds 420001502, 16620006610 and 8007155237 were not run again, nor were the check's 233279, 317499 and 300872.
 - A submission with `share` whose token is revoked between its two steps may get 401, though its job exists.
+- A node looks whose files a model has only after it has opened them, so an error can describe another user's map.
 - A revoked operator's detached job loses its right to replace a map.
 
 ## Clusters with a store
@@ -36,6 +45,7 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - One node with a stray `--store` may claim the lead after an outage, and shut the others out. Four tries did not show it.
 - Keys that may not list are accepted. After a change of leader, a job then waits for "lost copies".
 - A store that takes 4.5 s for every answer stops the cluster.
+- An automatic recovery still passes over a damaged backup. `cluster up --store` with a missing bucket had not ended after 70 s.
 - A running leader does not check its backup's chunks.
 - A withdrawal that the old side of a recovery committed but never attested may be imported later, and undo a newer share.
 - `drain` counts workers as machines, so with three core nodes it waits and does not refuse.

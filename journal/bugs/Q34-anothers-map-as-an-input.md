@@ -10,7 +10,7 @@
 
 A mosaic's list of names comes from the client, so a submission is judged by the manifest, which is what the readers use. We thought of letting a map through whose mode lets everybody read it. But stores have no modes, and a user may have a token and no account.
 
-**What it does not cover.** A copy or a hard link of a map has no log, and neither has a Zarr whose single chunks are links into another. A kept version goes by the author of the current one.
+**What it does not cover.** A copy or a hard link of a map has no log, and neither has a Zarr whose single chunks are links into another.
 
 **Tests.** `test_a_published_map_is_an_input_only_for_those_who_see_its_job`, `test_whoever_can_read_anothers_map_with_their_own_rights_uploads_it`.
 

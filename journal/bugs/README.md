@@ -596,8 +596,27 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Y3: a node of format 5 can lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)
 - [Y4: the first client of 0.4.0 cannot fetch a new result](Y4-an-old-client-cannot-fetch.md)
 - [Y5: a small window waits for a search of the whole frame](Y5-a-search-through-a-whole-frame.md)
+- [Z1: After a killed run, `--restore` deletes the version that it was asked for](Z1-restore-deletes-its-own-version.md)
+- [Z2: `versions` puts a killed run's map beside the old confidence](Z2-new-map-beside-old-confidence.md)
+- [Z3: A small `--aoi` replaces the map of a window, or a map without its log](Z3-small-aoi-replaces-a-window.md)
+- [Z4: `result.save("map.npy")` replaces a whole map by a part, and deletes the last converged one](Z4-saved-npy-skips-the-guards.md)
+- [Z5: A killed writer's Zarr stays unreadable once its draft is gone](Z5-zarr-stays-unreadable.md)
+- [Z6: In a store that heeds only the conditions of puts, a late request gives a new map the old class names](Z6-late-put-gives-old-class-names.md)
+- [Z11: A swapped legend is taken again for bands such as `prob_water`](Z11-swapped-legend-under-a-prefix.md)
+- [Z12: Float probabilities of 0 and 1 are read as bytes, if their xarray once held bytes](Z12-floats-read-as-their-files-bytes.md)
+- [Z13: `concat([1 - p, p])` refuses the right legend and takes the wrong one](Z13-complement-takes-the-bands-name.md)
+- [Z14: Sound bytes of a rare class are refused as "below 101", though they reach 230](Z14-rare-class-refused-as-percent.md)
+- [Z15: A Zarr group with two rasters is read as one, if the other's name ends in `_bounds`](Z15-raster-called-bounds-is-dropped.md)
+- [Z16: A `zarr.Array` of a coarser level takes the transform of the pyramid's root](Z16-pyramid-level-takes-the-roots-transform.md)
+- [Z17: A flat area of 180 classes stalls, on wrong classes, where the last release converged](Z17-180-tied-classes-stall-where-the-release-converged.md)
+- [Z18: An earlier build's map with holes passes for edited once it has statistics](Z18-update-of-an-earlier-map-with-holes.md)
+- [Z21: `forget --older-than` forgets every ended job on a cluster of an earlier release](Z21-older-than-forgets-everything-on-older-nodes.md)
+- [Z22: an automatic recovery binds the cluster to the wrong store, and shuts it out of its own](Z22-automatic-recovery-binds-another-store.md)
+- [Z23: another user's published weights are still anybody's input](Z23-anothers-weights-as-an-input.md)
+- [Z24: a kept version, and a map of 0.3.0, are still another user's input](Z24-kept-and-old-maps-are-not-private.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
+- [A log that was taken for a copy](a-log-taken-for-a-copy.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
 - [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)

@@ -105,6 +105,9 @@ impl Log {
             && intent.is_sound()
             && matches!(first.trace(&intent.first.1.claim())?.0, Standing::Committed | Standing::Published)
             && files::stamps(&self.shown(&self.tail, Detail::Sizes)?).map == intent.replaced;
+        if is_due {
+            first.reread()?.finish_install().map_err(io::Error::other)?;
+        }
         let mut draft = Draft::new(self.clone(), Terms { overwrite: intent.overwrite, ..Terms::default() });
         draft.resume(intent.own.claim());
         draft.source = intent.source;

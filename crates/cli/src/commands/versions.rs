@@ -29,7 +29,9 @@ pub struct Arguments {
 
 pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure> {
     let read = || {
-        let log = Log::read(&output)?.finish_commit()?;
+        let log = Log::read(&output)?;
+        // One more commit would let the version expire that is to be restored.
+        let log = if restore.is_some() { log.finish_install()? } else { log.finish_commit()? };
         let versions =
             log.versions().map_err(|why| Failure::Failed(format!("{} cannot be read: {why}", log.place())))?;
         Ok::<_, Failure>((log, versions))
@@ -38,7 +40,7 @@ pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure
     if versions.is_empty() {
         return Err(Failure::BadInput(format!("there is no {}, and no version of it is kept", log.place())));
     }
-    if let Some(name) = restore {
+    if let Some(name) = restore.clone() {
         let Some(wanted) =
             versions.iter().filter(|version| version.name == name).min_by_key(|it| it.kept == Kept::OnlySidecars)
         else {

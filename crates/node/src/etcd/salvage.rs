@@ -172,7 +172,7 @@ fn no_room() -> io::Error {
 fn remove_copies(home: &Path) -> io::Result<()> {
     for entry in std::fs::read_dir(home)? {
         let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with(COPY_PREFIX) {
+        if entry.file_name().to_string_lossy().starts_with(COPY_PREFIX) && entry.file_type()?.is_dir() {
             std::fs::remove_dir_all(entry.path())?;
         }
     }

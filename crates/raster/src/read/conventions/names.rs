@@ -36,8 +36,8 @@ pub(super) fn of(array: &ArrayMetadata, axes: Axes) -> (Vec<String>, Vec<Vec<Str
 /// rioxarray numbers a file's bands from 1, and lists the names of all, whichever have been selected since. From the first
 /// number that comes again, the bands are another file's.
 fn selected(names: &[String], numbers: &[usize]) -> Vec<String> {
-    // One name also outlasts arithmetic, as in `1 - p`.
-    if names.len() == 1 || !numbers.iter().all(|number| (1..=names.len()).contains(number)) {
+    // One name also outlasts arithmetic, as when `1 - p` is joined to `p`.
+    if (names.len() == 1 && numbers.len() > 1) || !numbers.iter().all(|number| (1..=names.len()).contains(number)) {
         return Vec::new();
     }
     let mut unused: Vec<_> = names.iter().cloned().map(Some).collect();

@@ -1,0 +1,17 @@
+# Z13: `concat([1 - p, p])` refuses the right legend and takes the wrong one
+
+Wrong answer, and sound input refused. Promises 122 and 289. **Caused by the fix 8bac5110:** as a Zarr, the programs of 781373ca and dbc47c72 take the right legend. It was found by a tester of inputs.
+
+**Steps.** Open one band of probabilities that is called water with rioxarray. Make two classes in the usual way, `xarray.concat([1 - p, p], "band")`. Label that with the legend land, water.
+
+It is refused: `its bands are ["water", ""] ... list the classes in the order of the bands`. The legend water, land, which that advises, is taken, and calls all the land water. This is I3 again. Also, `1 - p` alone now gets the classes "not water" and "water" the wrong way round, where it had no names.
+
+**Cause.** `selected` in `crates/raster/src/read/conventions/names.rs` now reads a single `long_name`, and with the band numbers 1, 1 gives it to the first band. But xarray keeps attributes through arithmetic, so both parts have that name.
+
+**Likeliest fix.** If a band's number comes twice, give its name to neither place.
+
+**Test.** In `tests/python/test_near_misses.py`.
+
+The same function misnames a Zarr whose bands were numbered from 0 and then cut: `assign_coords(band=[0, 1, 2]).isel(band=[1, 2])` of water, trees, town gives a map of water and trees. Both earlier programs gave it no names. This has no test.
+
+**Fixed.** A single `long_name` names none of several bands. The first try let it name no band at all, and the test of every door caught that. So `1 - p` alone, and the Zarr whose bands were numbered from 0, are **still open**.

@@ -1,0 +1,110 @@
+"""What follows a killed writer, a trial on a small area, or a late request."""
+
+import shutil
+import uuid
+
+import numpy as np
+import pytest
+import rasterio
+
+import jobs
+import rasters
+import seamline
+import stores
+import writers
+from outputs import nights_shown, write_number
+from writers import holds
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.mark.parametrize("moment", ["sure.tif", ".seamline/sure.tif/drafts"], ids=["between the commits", "control"])
+def test_a_restore_after_a_killed_run_brings_back_the_version_that_was_listed(store, nights, moment):
+    to = "-o", store.url("map.tif"), "--confidence", store.url("sure.tif")
+    for night in nights[:2]:
+        jobs.output_of(store.run(*night.command, *to))
+    assert store.kept("map.tif") == {"1": "previous", "2": "current"}
+    assert store.kill_at(write_number(0, moment), *nights[2].command, *to)
+    jobs.output_of(store.restore("map.tif", 1))
+    assert holds(store.now() / "map.tif", nights[0].labels)
+
+
+@pytest.mark.parametrize("moment", ["sure.tif", "map.tif"], ids=["as the confidence is installed", "control"])
+def test_versions_of_a_map_leaves_it_beside_its_own_confidence(store, nights, moment):
+    to = "-o", store.url("map.tif"), "--confidence", store.url("sure.tif")
+    jobs.output_of(store.run(*nights[0].command, *to))
+    assert store.kill_at(write_number(0, moment), *nights[1].command, *to)
+    store.versions("map.tif")
+    folder = store.now()
+    with rasterio.open(folder / "map.tif") as labels, rasterio.open(folder / "sure.tif") as confidence:
+        assert labels.tags()["SEAMLINE_DIGEST"] == confidence.tags()["SEAMLINE_DIGEST"]
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param("of a window", marks=pytest.mark.known_bug("Z3", certain=False)),
+        pytest.param("without its log", marks=pytest.mark.known_bug("Z3", certain=False)),
+        "control",
+    ],
+)
+def test_a_small_area_replaces_no_map_that_contains_it(disk, nights, tmp_path, case):
+    job = *nights[0].command, "-o", disk.url("map.tif")
+    jobs.output_of(disk.run(*job, *(("--window", "0,0,12x500") if case == "of a window" else ())))
+    if case == "without its log":
+        shutil.rmtree(disk.path / ".seamline")
+    trial = disk.run(*job, "--aoi", rasters.write(tmp_path / "field.tif", np.ones((5, 5), np.uint8)))
+    assert trial.returncode == 2 and "--overwrite" in trial.stderr
+
+
+def write(how, night, path, **options):
+    options |= {"scores": "logits", "smoothing": 1.5, "threads": 1}
+    result = seamline.label(str(night.plain[1]), output=path if how == "output" else None, **options)
+    if how == "save":
+        result.save(path)
+    return result
+
+
+@pytest.mark.parametrize("how", [pytest.param("save", marks=pytest.mark.known_bug("Z4", certain=False)), "output"])
+def test_a_small_area_does_not_replace_a_whole_array(disk, nights, tmp_path, how):
+    write("output", nights[0], disk.url("map.npy"))
+    field = rasters.write(tmp_path / "field.tif", np.ones((5, 5), np.uint8))
+    with pytest.raises(seamline.BadInput, match="overwrite"):
+        write(how, nights[0], disk.url("map.npy"), aoi=str(field))
+
+
+@pytest.mark.parametrize("how", [pytest.param("save", marks=pytest.mark.known_bug("Z4", certain=False)), "output"])
+def test_hurried_results_leave_the_last_converged_array(disk, nights, how):
+    assert write("output", nights[0], disk.url("map.npy")).converged
+    for night in nights[1:3]:
+        assert not write(how, night, disk.url("map.npy"), tile=64, max_rounds=1, tolerance=1e-9).converged
+    assert disk.kept("map.npy") == {"1": "set_aside", "2": "previous", "3": "current"}
+
+
+@pytest.mark.parametrize(
+    "removed", [pytest.param(".seamline/", marks=pytest.mark.known_bug("Z5", certain=False)), "nothing"]
+)
+def test_a_killed_writers_zarr_can_be_read_after_the_hidden_folder_is_cleared(store, nights, removed):
+    store.publish("map.zarr", nights[0])
+    assert store.kill_at(write_number(0, "map.zarr/.zattrs"), *nights[0].command, "-o", store.url("map.zarr"))
+    for name in store.files():
+        if name.startswith(removed):
+            store.remove(name)
+    assert "current" in store.kept("map.zarr").values()
+    assert set(nights_shown(store.now() / "map.zarr", nights)) == {"night0"}
+
+
+@pytest.mark.parametrize(
+    "heeds", [pytest.param("of puts", marks=pytest.mark.known_bug("Z6", certain=False)), "of puts and uploads"]
+)
+def test_a_late_request_gives_a_later_map_no_earlier_class_names(nights, tmp_path, heeds):
+    with stores.s3(uuid.uuid4().hex, heeds) as s3:
+        to = "-o", f"{s3.url}/map.tif"
+        late = writers.writes_of(s3, *nights[0].command, *to)
+        for key in "map.tif", "map.tif.aux.xml":
+            s3.client.delete_object(Bucket=s3.bucket, Key=key)
+        writers.succeed(*nights[1].plain, *to, env=s3.env())
+        names = writers.first_category(s3.download(tmp_path / "before") / "map.tif")
+        for request in late:
+            writers.send(s3.port, *request)
+        assert writers.first_category(s3.download(tmp_path / "after") / "map.tif") == names

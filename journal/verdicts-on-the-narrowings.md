@@ -90,13 +90,13 @@ A *voter* is a node that runs a member of etcd. A *watermark* names the last tra
 
 **The argument of [A18](bugs/A18-a-majority-goes-back.md) holds without a store.** In its test, two voters return on old copies and the third was down throughout. A power cut would have left the same three disks, and after that the cluster must resume.
 
-**A living node can detect it only if it saw something later,** and the code uses such knowledge. [The cold start](../crates/protocol/src/voters/cold_start.rs) waits for every voter's log.
-[The survey](../crates/node/src/etcd/survey.rs) refuses logs that are older than a known list of members. [A leader](../crates/protocol/src/control/leader/mod.rs) resigns when a node reports a watermark that etcd lacks.
+**A living node can detect it only if it saw something later,** and the code uses such knowledge. The cold start (`crates/protocol/src/voters/cold_start.rs`) waits for every voter's log.
+The survey (`crates/node/src/etcd/survey.rs`) refuses logs that are older than a known list of members. A leader (`crates/protocol/src/control/leader/mod.rs`) resigns when a node reports a watermark that etcd lacks.
 
 The cold start does not wait for nodes without a vote, unless there was only one voter. So clients can see the earlier state before such a node is heard. To wait for them all would close that window, but one dead machine would then block every start.
 The page's "byte for byte" is also too strong for [A106](bugs/A106-a-fault-beyond-the-limit.md), where the logs do show that one disk has gone back. They do not show that a commit was lost.
 
-[The arbiter](../crates/protocol/src/job/attestation.rs) refuses an etcd that lacks its watermark. It cannot help if the store is put back together with the disks.
+The arbiter (`crates/protocol/src/job/attestation.rs`) refuses an etcd that lacks its watermark. It cannot help if the store is put back together with the disks.
 
 ### W2: two sides of a recovery
 
@@ -113,4 +113,4 @@ The page's "byte for byte" is also too strong for [A106](bugs/A106-a-fault-beyon
 **A living node can detect** that every voter has answered, which disks are empty, and that it has itself forgotten nothing. The code uses all three. It cannot tell whether a majority without it has committed more.
 
 **With a store the argument fails.** The arbiter names the last confirmed commit, and the store has a backup of all that was confirmed. A living node could read that, and recover without loss once every voter has answered.
-But [`recover_from_survey`](../crates/node/src/etcd/founding.rs) goes on only if the voters' logs suffice, so such a cluster still waits for the operator.
+But `recover_from_survey` (`crates/node/src/etcd/founding.rs`) goes on only if the voters' logs suffice, so such a cluster still waits for the operator.

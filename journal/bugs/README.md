@@ -615,8 +615,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Z23: another user's published weights are still anybody's input](Z23-anothers-weights-as-an-input.md)
 - [Z24: a kept version, and a map of 0.3.0, are still another user's input](Z24-kept-and-old-maps-are-not-private.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
+- [A temporary file that was taken for a copy](a-file-taken-for-a-copy.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
-- [A log that was taken for a copy](a-log-taken-for-a-copy.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
 - [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)

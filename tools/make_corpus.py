@@ -3,6 +3,7 @@
     PYTHON tools/make_corpus.py PROGRAM [PART ...]
 
 PROGRAM is that release's `seamline`, and PYTHON imports its package and `onnx`. All inputs are made up here.
+The variable RELEASE names the folder, if two builds have one version.
 """
 
 import contextlib
@@ -26,8 +27,7 @@ import stores
 
 PROGRAM = sys.argv[1]
 VERSION = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
-HAS_STORE = "--store" in subprocess.check_output([PROGRAM, "node", "--help"], text=True)
-RELEASE = "0.4.0-early" if VERSION == "0.4.0" and not HAS_STORE else VERSION
+RELEASE = os.environ.get("RELEASE", VERSION)
 # Stored data names the paths of its inputs, so it is made in a folder that tells nothing of this machine.
 ROOT = Path("/var/corpus") / RELEASE
 

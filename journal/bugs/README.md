@@ -593,7 +593,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
-- [Y3: a node of format 5 can lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)
+- [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)
 - [Y4: the first client of 0.4.0 cannot fetch a new result](Y4-an-old-client-cannot-fetch.md)
 - [Y5: a small window waits for a search of the whole frame](Y5-a-search-through-a-whole-frame.md)
 - [Z1: After a killed run, `--restore` deletes the version that it was asked for](Z1-restore-deletes-its-own-version.md)

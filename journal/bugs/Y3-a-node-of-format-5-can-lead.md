@@ -1,11 +1,21 @@
-# Y3: a node of format 5 can lead an upgraded cluster
+# Y3: a node of format 5 could lead an upgraded cluster
 
-**Open. Found by** a tester of the fixes.
+**Found by** a tester of the fixes.
 
-**Steps.** Five nodes of dbc47c72, of which one is off and has lost its vote. Upgrade the other four. Start the fifth with the old program, and pause the leader for 7 s, up to three times.
+**How it showed.** Five nodes of dbc47c72, of which one is off and has lost its vote. Upgrade the other four, start the fifth with the old program, and pause the leader for 7 s. The old node took the lead, and dropped the fields that it did not know, such as the cluster's store. Any new node that restarted meanwhile stayed out.
 
-The old node takes the lead. If the cluster has got a store since, the old claim drops `Leadership::store`, and every new node answers 503 until the old one is stopped. Without a store the new nodes take the lead back, but any that restarts meanwhile stays out. No loss was seen. An old leader that rewrites a record would drop its new fields.
+**Cause.** The format was marked in each folder, and not in etcd. So the old program saw no reason to hold back, and each new node had to guess from its neighbours whether the upgrade was over.
 
-**Cause.** Format 6 marks the folders, and not etcd. The old program reads the new leader's key, and ignores the fields that it does not know.
+**Fix.** The leader's key records the format, once. A node uses only an etcd of its own format. The conversion sets the number when no older node answers, and from then on no node waits for an older one.
 
-**No fix has been tried.** The likeliest is a leader's key that format 5 cannot decode. That needs care, since the old program takes such an etcd for empty, and may begin a recovery. There is no test yet, since it needs the old program.
+Formats 5 and 6 ignore that field, so the key stores the identity with its bits inverted. They take this etcd for another cluster's.
+
+| Other ways to shut them out | Why not |
+|---|---|
+| A key that they cannot decode | They call that etcd empty, advise `cluster recover`, and would then split the cluster |
+| A key that looks halted to them | The same |
+| A decoy under the old field's name, and the identity under a new one | It works, but a stored value would no longer come out as it went in, which the test of formats demands |
+
+**Tests.** `a_node_of_an_earlier_format_takes_this_etcd_for_another_clusters` and `test_a_node_of_an_earlier_format_is_shut_out_and_holds_up_nobody`. The steps above were repeated with the real old program. It never led in three pauses, its `cluster recover` changed nothing, and a restarted new node served.
+
+**Cost.** The disk format is 7. An old node can still run a member of etcd, which only carries bytes.

@@ -1,7 +1,9 @@
 # Y4: the first client of 0.4.0 cannot fetch a new result
 
-**Open. Found by** a tester of the fixes.
+**Found by** a tester of the fixes. **It is no breach.**
 
-With the program of dbc47c72, `fetch` of `mosaic:128x128 --tile 32` from an upgraded cluster exits with 1: "makes no sense; is the cluster this version?". `jobs`, `nodes`, `status`, `watch` and `log` work. A window of 8 x 8 exits with 0, and its pixels were not compared.
+With the program of dbc47c72, `fetch` of a new map's labels exits with 1: "makes no sense; is the cluster this version?".
 
-The cause has not been traced, and no fix has been tried. The encoding of a tile's output seems to have changed when maps began to keep their proofs. There is no test yet, since it needs the old program.
+**Cause.** A tile's output now ends with its part of the proof, which the old decoder takes for a damaged frame of Zstandard. It cannot read other labels from it, since the frame itself is unchanged. Four maps were all refused, and marginals and the labels of a graph came out bit for bit.
+
+The manual of dbc47c72 already has the team install a release with a new format. The changelog lacked that step, and now has it. To strip the proof for old clients would be code for old programs alone.

@@ -11,10 +11,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of what nodes send each other. A node refuses packets of any other.
-pub const WIRE_VERSION: u8 = 7;
+pub const WIRE_VERSION: u8 = 8;
 
 /// The version of what nodes and etcd keep. Earlier ones are converted, and a node refuses a later one.
-pub const DISK_VERSION: u8 = 6;
+pub const DISK_VERSION: u8 = 7;
 
 /// The encoding of what nodes and etcd keep: MessagePack, with the name of every field and variant.
 ///

@@ -3,6 +3,8 @@
 //! The leader's key is first replaced by a [`Fence`], which no release takes for a leader, and every further
 //! transaction is a compare-and-swap on that. The new keys are then written beside the old ones, which have a nonce in
 //! their names. Only once all are there are the old ones deleted, and the leader's key is given its new value.
+//!
+//! The keys of formats 5 and 6 are read as they are, so those need only a [`Renumbering`].
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_protocol::stored::{self, Delta, Leadership, tagged};
-use seamline_protocol::{ClusterIdentity, IDENTITY_KEY, JobId, LEADER_KEY, Users};
+use seamline_protocol::{ClusterIdentity, DISK_VERSION, IDENTITY_KEY, JobId, LEADER_KEY, Users};
 use serde::{Deserialize, Serialize};
 
 use crate::ledgers::{Found, Holder, Ledgers};
@@ -76,12 +78,40 @@ impl Pair {
     }
 }
 
+async fn leader_of(keys: &impl Keys) -> io::Result<Option<Pair>> {
+    Ok(keys.page(LEADER_KEY, "", 1).await?.pop().filter(|it| it.key == LEADER_KEY))
+}
+
+/// The leader's key of an etcd whose values name their fields.
+pub struct Renumbering {
+    leader: Pair,
+    leadership: Leadership,
+}
+
+impl Renumbering {
+    /// `None` unless etcd holds a cluster in such a format.
+    pub async fn find(keys: &impl Keys) -> Result<Option<Renumbering>, Error> {
+        let read = |leader: Pair| Some(Renumbering { leadership: tagged::decode(leader.checked.as_deref()?)?, leader });
+        Ok(leader_of(keys).await?.and_then(read))
+    }
+
+    /// Whether the format is an earlier one.
+    pub fn is_needed(&self) -> bool {
+        self.leadership.format < DISK_VERSION
+    }
+
+    /// Gives it today's format, which shuts out the nodes of earlier ones.
+    pub async fn run(self, keys: &impl Keys) -> Result<(), Error> {
+        let value = tagged::encode(&Leadership { format: DISK_VERSION, ..self.leadership });
+        let is_swapped = keys.swap(&self.leader, vec![(LEADER_KEY.into(), value)], Vec::new()).await?;
+        if is_swapped { Ok(()) } else { Err(Error::Overtaken) }
+    }
+}
+
 impl<'a, K: Keys> Conversion<'a, K> {
     /// `None` unless etcd holds a cluster in an old format.
     pub async fn find(keys: &'a K) -> Result<Option<Conversion<'a, K>>, Error> {
-        let Some(leader) = keys.page(LEADER_KEY, "", 1).await?.pop().filter(|it| it.key == LEADER_KEY) else {
-            return Ok(None);
-        };
+        let Some(leader) = leader_of(keys).await? else { return Ok(None) };
         if let Some(fence) = leader.checked.as_deref().and_then(tagged::decode) {
             return Ok(Some(Conversion { keys, leader, fence, is_begun: true }));
         }
@@ -122,6 +152,7 @@ impl<'a, K: Keys> Conversion<'a, K> {
             self.fence.has_copied = true;
         }
         self.delete_old_keys().await?;
+        self.fence.then.format = DISK_VERSION;
         self.swap(tagged::encode(&self.fence.then), Vec::new(), Vec::new()).await
     }
 

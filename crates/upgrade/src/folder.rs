@@ -6,9 +6,9 @@
 //! 2. `format-4` is renamed to `converted-from-4`. This is the commit point.
 //! 3. The old segments are deleted, and `files/converted` is renamed to `files/installing`.
 //! 4. Its files are moved up.
-//! 5. `inherited` is made, the names that an earlier release takes for its own are removed, and `format-6` is made.
+//! 5. `inherited` is made, the names that an earlier release takes for its own are removed, and `format-7` is made.
 //!
-//! Format 6 only adds fields and variants to format 5, whose folders therefore need only the last step.
+//! Format 7 only adds fields and variants to formats 5 and 6, whose folders therefore need only the last step.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -22,7 +22,7 @@ use crate::{Error, Format, Seal, segments};
 
 const FORMATS: [Format; 2] = [Format::V3, Format::V4];
 
-const FORMAT_5: &str = "format-5";
+const TAGGED_FORMATS: [&str; 2] = ["format-5", "format-6"];
 const INHERITED: &str = "inherited";
 
 /// The name that marks a folder of today's format.
@@ -41,7 +41,7 @@ fn commit_marker(data: &Path, format: Format) -> PathBuf {
 /// The names by which some earlier release would take a folder for its own.
 fn earlier_markers(data: &Path) -> impl Iterator<Item = PathBuf> {
     let converted = FORMATS.into_iter().flat_map(|format| [old_marker(data, format), commit_marker(data, format)]);
-    converted.chain([data.join(FORMAT_5)])
+    converted.chain(TAGGED_FORMATS.map(|name| data.join(name)))
 }
 
 /// Whether an earlier release has made this folder, whether or not it has been converted since.
@@ -57,7 +57,7 @@ pub fn has_later_format(data: &Path) -> bool {
 /// Converts a folder on which the caller holds the lock, if it needs that. Only a node of a cluster has a `seal`.
 pub fn convert(data: &Path, seal: Option<Seal>) -> Result<(), Error> {
     let mut is_converted = false;
-    for name in [&marker(), FORMAT_5, INHERITED] {
+    for name in [&marker(), INHERITED].into_iter().chain(TAGGED_FORMATS) {
         is_converted |= data.join(name).try_exists()?;
     }
     if is_converted && FORMATS.into_iter().any(|format| old_marker(data, format).exists()) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream};
 use reqwest::StatusCode;
 use seamline_protocol::DISK_VERSION;
-use seamline_upgrade::etcd::{Conversion, Keys, Pair};
+use seamline_upgrade::etcd::{Conversion, Keys, Pair, Renumbering};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +20,7 @@ use super::peers::Peers;
 use super::{Etcd, prefix};
 use crate::trust::Sealer;
 
-/// The route at which a node tells its disk format. Those whose etcd has to be converted lack it.
+/// The route at which a node tells its disk format. Those of formats 3 and 4 lack it.
 pub const ROUTE: &str = "format";
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -110,20 +110,32 @@ async fn attempt(etcd: &Etcd) -> Result<(), Obstacle> {
     // the conversion fences it off.
     let mut asked: BTreeSet<String> = etcd.peers.addresses().into_iter().take(OTHERS_ASKED).collect();
     asked.extend(etcd.peers.directory().voters().map(|voter| voter.address.clone()));
-    check_releases(&etcd.peers, asked).await?;
-    let keys = Members::answering(etcd).await?;
-    let Some(conversion) = Conversion::find(&keys).await? else { return Ok(()) };
-    if conversion.is_begun() {
-        // If the other node gets on meanwhile, the first transaction of this one fails.
-        sleep(TAKEOVER_AFTER).await;
-    } else if etcd.converter.check_done().is_ok() {
-        // A node with a new disk may not know the old nodes. If one of them leads meanwhile, it fails likewise.
-        sleep(STOPPED_AFTER).await;
+    if let Err(older) = check_releases(&etcd.peers, asked).await {
+        return if is_converted(etcd).await.unwrap_or(false) { Ok(()) } else { Err(older) };
     }
+    let keys = Members::answering(etcd).await?;
+    // A node with a new disk may not know the old nodes. If one of them leads meanwhile, the first transaction fails.
+    let stillness = if etcd.converter.check_done().is_ok() { STOPPED_AFTER } else { Duration::ZERO };
+    if let Some(renumbering) = Renumbering::find(&keys).await? {
+        if renumbering.is_needed() {
+            sleep(stillness).await;
+            renumbering.run(&keys).await?;
+            tracing::info!("etcd has the disk format {DISK_VERSION} now");
+        }
+        return Ok(());
+    }
+    let Some(conversion) = Conversion::find(&keys).await? else { return Ok(()) };
+    // It fails likewise if a node that has begun the conversion gets on.
+    sleep(if conversion.is_begun() { TAKEOVER_AFTER } else { stillness }).await;
     let release = conversion.release();
     etcd.converter.finish(conversion).await?;
     tracing::info!("the records of Seamline {release} in etcd are converted");
     Ok(())
+}
+
+/// Whether etcd has shut out the nodes of earlier releases, so that none of them holds up the others.
+async fn is_converted(etcd: &Etcd) -> Result<bool, Obstacle> {
+    Ok(Renumbering::find(&Members::answering(etcd).await?).await?.is_some_and(|it| !it.is_needed()))
 }
 
 /// Fails if a node of this cluster at one of these addresses has an earlier release.

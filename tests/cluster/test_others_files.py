@@ -147,3 +147,22 @@ def test_a_kept_version_goes_by_its_own_job(cluster, root, tmp_path, readers):
     (kept,) = folder.glob(".seamline/map.tif/kept/1-*/map.tif")
     status, text = post(cluster, "bob", "jobs", {"key": tmp_path.name, "model": str(kept), "reading": AS_SCORES})
     assert status != 200 and "not shared with you" in text
+
+
+@pytest.mark.parametrize("name", ["a.tif", "a.zarr", "a.vrt"])
+@pytest.mark.parametrize("role", ["model", "pins", "guide", "previous", "legend", "weights"])
+def test_no_error_describes_anothers_map(cluster, root, tmp_path, role, name):
+    (folder := root / tmp_path.name).mkdir()
+    publish_for_ada(cluster, out := folder / name)
+    if role in ("legend", "weights") and out.is_dir():
+        out /= ".zattrs"
+    order = {"model": str(out), "reading": AS_SCORES | {"window": "0,0,99,99"}}
+    if role != "model":
+        order = {"model": "mosaic:8x8", "reading": {role: str(out)}}
+    if role in ("guide", "weights"):
+        order["model"] = str(rasters.write(folder / "own.tif", np.full((2, 40, 40), 0.5, "f4"), crs="EPSG:3857"))
+        order["reading"] |= {"scores": "probabilities"}
+    for route in ("check", "estimate", "jobs"):
+        status, text = post(cluster, "ada", route, order | {"key": "k"})
+        assert status != 200 and "not shared" not in text
+        assert "not shared with you" in post(cluster, "bob", route, order | {"key": "k"})[1]

@@ -1,10 +1,12 @@
 //! Signs that some work is still reading its input. They tell a slow disk or server from one that hangs.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::panic::resume_unwind;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ struct Signs {
     steps_done: AtomicUsize,
     excused_threads: AtomicUsize,
     account: Arc<Account>,
+    /// The files that it has opened, while somebody [wants to know](noting_files).
+    opened: Arc<Mutex<Option<BTreeSet<PathBuf>>>>,
     can_wait: bool,
 }
 
@@ -92,6 +96,18 @@ pub fn beat() {
     CURRENT.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.0.has_beaten.store(true, Ordering::Relaxed)));
 }
 
+/// What `work` gives, and the path or URL of every file that it has opened.
+pub fn noting_files<T>(work: impl FnOnce() -> T) -> (T, BTreeSet<PathBuf>) {
+    let pulse = Pulse::current();
+    *pulse.0.opened.lock().unwrap() = Some(BTreeSet::new());
+    let outcome = pulse.during(work);
+    (outcome, pulse.0.opened.lock().unwrap().take().unwrap_or_default())
+}
+
+pub(crate) fn note_file(name: &Path) {
+    CURRENT.with_borrow(|pulse| Some(pulse.as_ref()?.0.opened.lock().unwrap().as_mut()?.insert(name.into())));
+}
+
 /// Says that the work will [`advance`] so many more times.
 pub fn expect(steps: usize) {
     Pulse::current().0.steps_expected.fetch_add(steps, Ordering::Relaxed);
@@ -118,7 +134,9 @@ pub fn unless_it_hangs<T: Send + 'static>(
     work: impl FnOnce() -> T + Clone + Send + 'static,
     is_wanted: impl Fn(Duration) -> bool,
 ) -> Option<T> {
-    let pulse = Pulse(Arc::new(Signs { account: account().unwrap_or_default(), ..Signs::default() }));
+    let Pulse(outer) = Pulse::current();
+    let pulse =
+        Pulse(Arc::new(Signs { account: outer.account.clone(), opened: outer.opened.clone(), ..Signs::default() }));
     let (under_way, end) = mpsc::channel::<()>();
     let (its_pulse, its_work) = (pulse.clone(), work.clone());
     let spawned = thread::Builder::new().name("look".into()).spawn(move || {

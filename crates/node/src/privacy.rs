@@ -9,6 +9,7 @@ use seamline_protocol::{JobId, JobStatus, Sharing, SharingChange};
 
 use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
 use crate::service::Service;
+use crate::submission::Reader;
 use crate::trust::check_user_name;
 
 /// Every list of jobs carries the names.
@@ -44,8 +45,20 @@ impl Service {
         self.status_as_saved(job).await.map(drop)
     }
 
+    /// The user, unless they may read every output.
+    pub fn reader(&self) -> Option<Reader> {
+        (!self.sees_all_jobs).then_some(Reader {})
+    }
+
     /// A map that the cluster has published for a user is as private as the job that made it.
-    pub async fn check_sees_result(&self, output: &str, author: &Author) -> Result<(), Error> {
+    pub async fn check_sees_results(&self, results: &[(String, Author)]) -> Result<(), Error> {
+        for (output, author) in results {
+            self.check_sees_result(output, author).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_sees_result(&self, output: &str, author: &Author) -> Result<(), Error> {
         let Some(owner) = author.user.as_ref().filter(|owner| **owner != self.user.name) else { return Ok(()) };
         if let Some(job) = author.job.as_ref().and_then(|job| job.parse().ok()) {
             match self.check_visible(job).await {

@@ -4,8 +4,12 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_job::{Blobs, Source, Spec};
+use seamline_io::pulse;
+use seamline_job::{Authors, Blobs, FileSurvey, Source, Spec};
+use seamline_model::InputError;
 use seamline_protocol::{Claim, Outline, Submission, Voids};
+use seamline_publish::Authorship;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::api::{Description, Error, Input, JobId, JobRequest, JobView};
@@ -18,9 +22,41 @@ const SETTING_CHARACTERS_MAX: usize = 200;
 /// A submission, and the blobs of its manifests if those have only now been made.
 pub(crate) type Checked = (Submission, Vec<Bytes>);
 
-/// Opens the request's model, which finds bad input and tells what the job needs.
-pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Checked, Error> {
-    open(request, claim, blobs).map_err(Error::unless_busy)
+/// A user who does not see every job, and so may not read every output.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Reader {}
+
+impl Reader {
+    fn authorship(self) -> Authorship {
+        Authorship::default()
+    }
+}
+
+/// Opens the request's model, which finds bad input and tells what the job needs. For a `reader` it also gives the
+/// published outputs that it has opened, since even an error may tell what is in them.
+pub(crate) fn submission(
+    request: JobRequest,
+    claim: Claim,
+    reader: Option<Reader>,
+    blobs: Arc<dyn Blobs>,
+) -> Result<(Result<Checked, Error>, Authors), InputError> {
+    let open = || open(request, claim, blobs).map_err(Error::unless_busy);
+    let Some(reader) = reader else { return Ok((open(), Authors::new())) };
+    let (outcome, files) = pulse::noting_files(open);
+    let mut survey = FileSurvey::new(Some(reader.authorship()));
+    files.iter().try_for_each(|file| survey.add(file))?;
+    Ok((outcome, survey.into_authors()))
+}
+
+/// See [`FileSurvey::add_model`].
+pub(crate) fn survey_files(
+    spec: &[u8],
+    reader: Option<Reader>,
+    manifests: Option<Arc<dyn Blobs>>,
+) -> Result<Authors, InputError> {
+    let mut survey = FileSurvey::new(reader.map(Reader::authorship));
+    survey.add_model(&Spec::decode(spec)?.source, manifests)?;
+    Ok(survey.into_authors())
 }
 
 fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Checked, Error> {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::api::{Error, JobRequest};
 use crate::storage::{Call, Fault, Note};
+use crate::submission::Reader;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ToChild {
@@ -59,7 +60,7 @@ pub(super) enum News {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    Check(Json<Box<JobRequest>>, Claim),
+    Check(Json<Box<JobRequest>>, Claim, Option<Reader>),
     Open,
     Advance {
         turn: OwnedTurn,
@@ -75,7 +76,10 @@ pub(super) enum Request {
     },
     Backdrop([u64; 2], u32),
     StoredBytes,
-    SurveyFiles(seamline_job::FileSurvey),
+    SurveyFiles {
+        reader: Option<Reader>,
+        reads_manifests: bool,
+    },
     Output(Json<Call>),
     /// Its answer is that of an output.
     Piece(PieceStep),
@@ -92,7 +96,7 @@ pub(super) enum PieceStep {
 /// One for each kind of [`Request`], in the same order.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
-    Checked(Result<Box<crate::submission::Checked>, Json<Error>>),
+    Checked(Result<Box<crate::submission::Checked>, Json<Error>>, seamline_job::Authors),
     Opened(Box<Likeness>, Needs),
     Advanced(Option<Step>),
     AdvancedSome(Vec<Option<Step>>),

@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use seamline_job::{Authors, Conditionals, Confidence, FileSurvey, Measure, Spec};
+use seamline_job::{Authors, Conditionals, Confidence, Measure, Spec};
 use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
 use seamline_protocol::Claim;
 
@@ -43,7 +43,7 @@ use subject::Setback;
 pub(crate) use subject::{Subject, stalled_bytes};
 
 use crate::api::{Error, JobRequest};
-use crate::submission::{Checked, submission};
+use crate::submission::{Checked, Reader, submission, survey_files};
 
 /// The memory that a node holds together with its children. A child leaves the other children out.
 pub fn node_memory_bytes() -> Option<u64> {
@@ -73,14 +73,19 @@ impl Subject {
     }
 
     /// Opens a request's model, and makes a submission of it. The subject needs no spec for this.
-    pub fn check(&self, request: JobRequest, claim: Claim) -> Result<Checked, Error> {
+    pub fn check(
+        &self,
+        request: JobRequest,
+        claim: Claim,
+        reader: Option<Reader>,
+    ) -> Result<(Result<Checked, Error>, Authors), InputError> {
         if !child::is_allowed() {
-            return submission(request, claim, self.blobs.clone());
+            return submission(request, claim, reader, self.blobs.clone());
         }
-        match self.call(|| Request::Check(Json(Box::new(request.clone())), claim.clone())) {
-            Ok(Answer::Checked(submission)) => submission.map(|it| *it).map_err(|Json(error)| error),
+        match self.call(|| Request::Check(Json(Box::new(request.clone())), claim.clone(), reader.clone())) {
+            Ok(Answer::Checked(outcome, authors)) => Ok((outcome.map(|it| *it).map_err(|Json(error)| error), authors)),
             Ok(_) => unreachable!("each request has one kind of answer"),
-            Err(setback) => Err(setback.of("opening the input").into()),
+            Err(setback) => Err(setback.of("opening the input")),
         }
     }
 
@@ -95,13 +100,13 @@ impl Subject {
         }
     }
 
-    /// See [`FileSurvey::of`].
-    pub fn survey_files(&self, survey: FileSurvey) -> Result<Authors, InputError> {
+    /// See [`survey_files`].
+    pub fn survey_files(&self, reader: Option<Reader>, reads_manifests: bool) -> Result<Authors, InputError> {
         if !child::is_allowed() {
-            return survey.of(&Spec::decode(&self.spec)?.source, self.blobs.clone());
+            return survey_files(&self.spec, reader, reads_manifests.then(|| self.blobs.clone()));
         }
         match self
-            .call(|| Request::SurveyFiles(survey.clone()))
+            .call(|| Request::SurveyFiles { reader: reader.clone(), reads_manifests })
             .map_err(|setback| setback.of("looking at the input"))?
         {
             Answer::Authors(authors) => Ok(authors),

@@ -21,7 +21,7 @@ use crate::api::Error;
 use crate::machine::{self, Activity};
 use crate::pool::Pool;
 use crate::storage::{self, Fault};
-use crate::submission::submission;
+use crate::submission::{submission, survey_files};
 
 /// How often the threads that serve calls are looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -111,8 +111,9 @@ impl Input {
 
     fn answer(&self, number: u64, request: Request) -> Result<Answer, InputError> {
         Ok(match request {
-            Request::Check(Json(request), claim) => {
-                Answer::Checked(submission(*request, claim, self.parent.clone()).map(Box::new).map_err(Json))
+            Request::Check(Json(request), claim, reader) => {
+                let (outcome, authors) = submission(*request, claim, reader, self.parent.clone())?;
+                Answer::Checked(outcome.map(Box::new).map_err(Json), authors)
             }
             Request::Open => {
                 let mut place = self.program.lock().unwrap_or_else(PoisonError::into_inner);
@@ -139,8 +140,9 @@ impl Input {
             }
             Request::Piece(step) => Answer::Output(Json(self.store(step))),
             Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
-            Request::SurveyFiles(survey) => {
-                Answer::Authors(survey.of(&Spec::decode(&self.spec)?.source, self.parent.clone())?)
+            Request::SurveyFiles { reader, reads_manifests } => {
+                let manifests = reads_manifests.then(|| self.parent.clone() as Arc<dyn Blobs>);
+                Answer::Authors(survey_files(&self.spec, reader, manifests)?)
             }
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
             Request::Confidence { measure, rect, labels } => {

@@ -156,13 +156,22 @@ def test_no_error_describes_anothers_map(cluster, root, tmp_path, role, name):
     publish_for_ada(cluster, out := folder / name)
     if role in ("legend", "weights") and out.is_dir():
         out /= ".zattrs"
-    order = {"model": str(out), "reading": AS_SCORES | {"window": "0,0,99,99"}}
+    order = {"model": str(out), "reading": AS_SCORES | {"window": "0,0,99x99"}}
     if role != "model":
         order = {"model": "mosaic:8x8", "reading": {role: str(out)}}
-    if role in ("guide", "weights"):
+    if role in ("guide", "previous", "weights"):
         order["model"] = str(rasters.write(folder / "own.tif", np.full((2, 40, 40), 0.5, "f4"), crs="EPSG:3857"))
         order["reading"] |= {"scores": "probabilities"}
     for route in ("check", "estimate", "jobs"):
         status, text = post(cluster, "ada", route, order | {"key": "k"})
         assert status != 200 and "not shared" not in text
         assert "not shared with you" in post(cluster, "bob", route, order | {"key": "k"})[1]
+
+
+def test_no_error_quotes_a_pixel_of_anothers_map(cluster, root, tmp_path):
+    (folder := root / tmp_path.name).mkdir()
+    publish_for_ada(cluster, folder / "map.tif", "label")
+    order = {"key": "k", "goal": "learn", "model": str(folder / "scores.tiff"), "config": {"labels": 2}}
+    order |= {"reading": {"annotations": str(folder / "map.tif")}}
+    assert "has the annotation 2" in post(cluster, "ada", "estimate", order)[1]
+    assert "not shared with you" in post(cluster, "bob", "estimate", order)[1]

@@ -1,8 +1,8 @@
-# U151: an error described another user's map
+# U201: an error described another user's map
 
-**Found by** a fixer, while reading. It had been a lead without a test.
+**Found by** a fixer, while reading, and shown by a tester of clients and access.
 
-**How it showed.** Bob named Ada's private map as his model or his guide, with a setting that did not fit it. The error gave him its size, its bands or its CRS.
+**How it showed.** Bob named Ada's private map as his model or his guide, with a setting that did not fit it. The error gave him its size, its bands or its CRS. As annotations with too few labels, it gave him the class of any pixel.
 
 **Cause.** A node asked whose files a model has only once it had opened them without an error, since only then did it know their names.
 

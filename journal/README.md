@@ -94,6 +94,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Vector files in and out](vector-files-in-and-out.md) | How do vector files reach an engine that reads only rasters, and how does a map become polygons and hectares? |
 | [What an xarray forgets](what-an-xarray-forgets.md) | Which mistakes in an xarray can be told from a sound input, and which cannot |
 | [What outside services do](what-outside-services-do.md) | How a long job outlasts throttling, expired keys and thin links, and what it takes to reach somebody else's etcd |
+| [When a version expires](when-a-version-expires.md) | Why only a writer's own install ends a kept version, and what proves that it may be deleted |
 | [Writing a map that is larger than memory](writing-rasters.md) | How to write a COG that is larger than memory |
 
 | The cluster | |

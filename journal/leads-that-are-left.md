@@ -5,8 +5,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Outputs and updates
 
-- An expired version is deleted without a second look, so an edit made after its expiry would be lost.
-- The run after a killed writer expires the last map that anybody saw.
 - A failed deletion inside a batch of Azure's is not repeated.
 - In a store, a Python result's picture in a notebook shows whatever map is there now. `weights=result` checks the file, and then passes its name.
 - A restore in a store puts `.msk` in place after the map. An update may keep overviews that another program has rewritten.

@@ -14,4 +14,4 @@
 
 **Test.** `test_a_restore_after_a_killed_run_brings_back_the_version_that_was_listed`.
 
-**Fixed.** A restore no longer finishes an intent. **Still open:** if the killed run had committed its map too, the install that any command must finish lets the older version expire.
+**Fixed.** A restore no longer finishes an intent. That left the case in which the killed run had committed its map too. Now [no install that is finished for another writer lets anything expire](../when-a-version-expires.md). Its test is `test_a_restore_after_a_killed_writer_finds_its_version_and_keeps_the_last_map`.

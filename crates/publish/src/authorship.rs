@@ -44,8 +44,10 @@ impl Authorship {
         }
         let output = format!("{folder}/{name}");
         let state = Log::unread(output.as_ref()).map_err(io::Error::other)?.reread()?.tail;
-        let versions =
-            [&state.current, &state.replaced].into_iter().flatten().chain(state.previous.iter().filter(|_| is_kept));
+        let versions = [&state.current, &state.replaced]
+            .into_iter()
+            .flatten()
+            .chain(state.spares().map(|it| it.1).filter(|_| is_kept));
         self.authors.extend(versions.map(|version| (output.clone(), version.author.clone())));
         Ok(())
     }

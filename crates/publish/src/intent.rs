@@ -15,7 +15,7 @@ use crate::draft::{Contents, Draft, Terms};
 use crate::files;
 use crate::log::{Claim, Log, Standing};
 use crate::state::{DraftId, Position};
-use crate::storage::Detail;
+use crate::storage::{Detail, unless_denied};
 
 /// A claim without its secret.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -122,9 +122,4 @@ impl Intent<Contents> {
             && self.contents.parts.iter().all(|part| files::is_suffix(&part.suffix()))
             && self.source.bytes().all(|byte| byte.is_ascii_alphanumeric())
     }
-}
-
-/// Drafts are only for the map's writers.
-fn unless_denied<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
-    outcome.or_else(|why| if why.kind() == io::ErrorKind::PermissionDenied { Ok(T::default()) } else { Err(why) })
 }

@@ -12,7 +12,7 @@
 //! 3. If all parts are there, it appends a *commit*. **That may replace only a version whose claim it had seen.**
 //! 4. GDAL reads OUT and not our log, so the version is then *installed*: what is at OUT goes into a folder of kept
 //!    versions, and the parts take its place. Anybody may finish an install, and nobody commits before that is done.
-//! 5. Only what is still as we wrote it is ever deleted, and only once two later versions have been installed.
+//! 5. Only what is still as we wrote it is ever deleted, and only once two later writers have each installed their own version.
 //!
 //! | Module | Purpose |
 //! |---|---|

@@ -11,14 +11,15 @@ use seamline_store::{Cloud, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, System};
+use crate::files::Files;
 use crate::layout::{HIDDEN, Layout, number_in};
 use crate::objects::Objects;
-use crate::state::{Author, DraftId, Folder, Position, State, Version};
+use crate::state::{Author, DraftId, Folder, KeptId, Position, State, Version};
 use crate::storage::{FreeNames, Plan, Storage, both, each};
 use crate::{files, random};
 
 /// Raise it if an earlier release would misread a record.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// The log of one output, as it was when it was read.
 #[derive(Clone)]
@@ -76,6 +77,17 @@ pub(crate) struct Record {
     format: u32,
     pub state: State,
     pub event: Event,
+    /// The versions that it lets expire.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expired: Vec<Inventory>,
+}
+
+/// The files of a kept version, as they were when they were found to be ours.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub id: KeptId,
+    pub files: Files,
+    pub pieces: Vec<(DraftId, Files)>,
 }
 
 impl Claim {
@@ -211,8 +223,17 @@ impl Log {
 
     /// Appends the record that leads to this state. If another has taken its number, the error has the state after that.
     pub(crate) fn append(&self, event: Event, state: State) -> io::Result<Result<State, State>> {
-        let number = state.at.number;
-        let (record, place) = (Record { format: FORMAT, state, event }, self.layout.record(number));
+        self.append_record(Record { format: FORMAT, state, event, expired: Vec::new() })
+    }
+
+    /// The same for an install.
+    pub(crate) fn append_install(&self, state: State, expired: Vec<Inventory>) -> io::Result<Result<State, State>> {
+        self.append_record(Record { format: FORMAT, state, event: Event::Install, expired })
+    }
+
+    fn append_record(&self, record: Record) -> io::Result<Result<State, State>> {
+        let number = record.state.at.number;
+        let place = self.layout.record(number);
         let bytes = Bytes::from(serde_json::to_vec(&record)?);
         if self.storage.create(&place, bytes.clone())? {
             return Ok(Ok(record.state));

@@ -1,49 +1,65 @@
 //! The one place that deletes kept versions and pieces.
 //!
-//! A version expires only if we wrote it, it is as we wrote it, and no other index shows its pieces. Whatever could not be
-//! read or listed proves none of that. The install records the verdict, and anybody may then carry it out. Sidecars that
-//! are not ours always stay, since a mask may have been painted by hand.
+//! [`State::completed`] says when a version's time is over. It then expires if it is as we wrote it, and no other index shows
+//! its pieces. The record lists its files. Anybody may delete those, straight after a look that finds the same again.
+//! Whatever could not be read or listed proves nothing. Sidecars that are not ours always stay, since a mask may have been
+//! painted by hand.
 
 use std::io;
 
-use seamline_store::Place;
+use seamline_store::{Place, Tagged};
 
-use crate::files::{self, AUXILIARY};
-use crate::layout::number_in;
-use crate::log::{Event, Log};
+use crate::files::{self, AUXILIARY, Files};
+use crate::layout::suffixed;
+use crate::log::{Event, Inventory, Log};
 use crate::state::{Area, DraftId, Folder, KeptId, State, Version};
 use crate::storage::{Detail, both, each};
 
+/// What a log says of a draft.
+#[derive(PartialEq)]
+pub(crate) enum Origin {
+    /// It is a copy's of this log.
+    Unknown,
+    Uncommitted,
+    Committed,
+}
+
 impl Log {
-    /// Whether the pending install may let the previous version expire, unless that [is shown](Log::is_previous_shown).
-    pub(crate) fn is_previous_spare(&self, state: &State) -> bool {
-        let has_worthy_successor = [&state.current, &state.replaced].into_iter().flatten().any(|it| !it.is_provisional);
-        state.previous.as_ref().zip(state.previous_id()).is_some_and(|(it, id)| {
-            !it.is_foreign && (it.is_provisional || has_worthy_successor) && self.is_intact(it, id).unwrap_or(false)
-        })
+    /// [Completes](State::completed) an install, and gives the files of the versions that expire.
+    pub(crate) fn complete(&self, installed: &State) -> (State, Vec<Inventory>) {
+        let mut expired = Vec::new();
+        let state = installed.clone().completed(|id, version| {
+            self.inventory(installed, id, version).ok().flatten().map(|it| expired.push(it)).is_some()
+        });
+        expired.iter_mut().for_each(|it| it.pieces.retain(|&(draft, _)| !state.needs(draft)));
+        (state, expired)
     }
 
-    /// Whether the previous version is as it was written, or has been removed.
-    fn is_intact(&self, version: &Version, id: KeptId) -> io::Result<bool> {
-        let kept = self.storage.map(&self.layout.kept(id), Detail::Tags)?;
-        let is_intact =
-            !files::has_map(&kept) || version.stamps.as_ref().is_some_and(|it| it.map == files::stamps(&kept).map);
-        let check =
-            |it: &&Folder| Ok(files::stamps(&self.storage.files(&self.place_of(it), Detail::Tags)?).map == it.stamp);
-        Ok(is_intact && !each(self.storage.width(), &version.folders, check)?.contains(&false))
+    /// `None` unless the version is as it was written or has been removed, and no copy of its index needs its pieces.
+    fn inventory(&self, state: &State, id: KeptId, version: &Version) -> io::Result<Option<Inventory>> {
+        let Log { storage, layout, .. } = self;
+        let if_intact = |it: &&Folder| {
+            let found = storage.files(&self.place_of(it), Detail::Tags)?;
+            Ok((files::stamps(&found).map == it.stamp).then_some((it.area, it.draft, found)))
+        };
+        let folders = || each(storage.width(), &version.folders, if_intact);
+        let (mut files, folders) = both(storage.width(), || storage.map(&layout.kept(id), Detail::Tags), folders)?;
+        let (found, written) = (files::stamps(&files), version.stamps.clone().unwrap_or_default());
+        if folders.contains(&None) || (files::has_map(&files) && found.map != written.map) {
+            return Ok(None);
+        }
+        files.retain(|it, _| !files::is_incidental(it) || (it == AUXILIARY && found.sidecar == written.sidecar));
+        let pieces =
+            Vec::from_iter(folders.into_iter().flatten().filter(|it| it.0 == Area::Pieces).map(|it| (it.1, it.2)));
+        let unpinned = Vec::from_iter(pieces.iter().map(|it| it.0).filter(|it| !state.pinned.contains(it)));
+        let own = Vec::from_iter(state.spares().map(|it| it.0).chain(state.expiries.iter().map(|it| it.0)));
+        Ok((!self.is_any_shown(&unpinned, &own)?).then_some(Inventory { id, files, pieces }))
     }
 
-    /// Whether a `.vrt` that is none of our versions may show the pieces of the previous one. It may have been put at OUT,
-    /// and then has been set aside. `is_replaced_intact` says that the pending install has found our own index there.
-    pub(crate) fn is_previous_shown(&self, state: &State, is_replaced_intact: bool) -> bool {
-        let Some((previous, id)) = state.previous.as_ref().zip(state.previous_id()) else { return false };
-        let mut doomed =
-            previous.folders.iter().filter(|it| it.area == Area::Pieces && !state.pinned.contains(&it.draft));
-        let replaced = state.current.iter().filter(|_| is_replaced_intact).map(Version::displaces);
-        let own = Vec::from_iter(replaced.chain([id]).map(|id| id.to_string()));
-        let is_meant = |name: &String| number_in(name) >= Some(id.version) && !own.contains(name);
-        doomed.clone().next().is_some()
-            && self.shown_by_copies(is_meant).ok().is_none_or(|shown| doomed.any(|it| shown.contains(&it.draft)))
+    /// Whether a copy of an index shows the pieces of any of these drafts, or a kept one that is not among those `exempt`.
+    fn is_any_shown(&self, drafts: &[DraftId], exempt: &[KeptId]) -> io::Result<bool> {
+        let is_meant = |name: &String| exempt.iter().all(|id| id.to_string() != *name);
+        Ok(!drafts.is_empty() && self.shown_by_copies(is_meant)?.iter().any(|it| drafts.contains(it)))
     }
 
     /// Deletes what this state does not need, and so no later one. What is left costs only room, until the next try.
@@ -52,7 +68,7 @@ impl Log {
         let _ = both(self.storage.width(), drafts, || Ok(self.remove_expired(state)));
     }
 
-    /// Removes the folders of some drafts that have ended, but for those that a version needs.
+    /// Removes the folders of some drafts that have ended, but for those that a version needs, and all pieces of versions.
     pub(crate) fn discard_drafts(&self, state: &State, is_meant: impl Fn(DraftId) -> bool + Sync) -> io::Result<()> {
         let Log { storage, layout, .. } = self;
         let pending = state.current.as_ref().filter(|_| state.is_pending).map(|it| it.draft);
@@ -61,14 +77,15 @@ impl Log {
             let is_needed = |draft| Some(draft) == pending || (area.is_some() && state.needs(draft));
             let mut outcome = Ok(());
             for name in storage.entries(&top)? {
-                if let Some(draft) = DraftId::parse(&name).filter(|&draft| is_meant(draft) && !is_needed(draft))
-                    && (area.is_none() || self.has_claimed(draft)?)
-                {
-                    let folder = top.join(&name);
-                    let has_pieces = *area == Some(Area::Pieces);
-                    outcome =
-                        outcome.and(if has_pieces { self.remove_pieces(&folder) } else { storage.discard(&folder) });
-                }
+                let Some(draft) = DraftId::parse(&name).filter(|&it| is_meant(it) && !is_needed(it)) else { continue };
+                outcome = outcome.and(match area {
+                    Some(Area::Pieces) if self.origin_of(draft)? == Origin::Uncommitted => {
+                        self.remove_pieces(&top.join(&name))
+                    }
+                    Some(Area::Extras) if self.has_claimed(draft)? => storage.discard(&top.join(&name)),
+                    Some(_) => Ok(()),
+                    None => storage.discard(&top.join(&name)),
+                });
             }
             Ok(outcome)
         };
@@ -87,16 +104,64 @@ impl Log {
         Ok(matches!(event, Some(Event::Claim { key, .. }) if draft.has_key(&key)))
     }
 
-    /// A late installer may have made its copy again, of a later map. That goes too.
-    fn remove_expired(&self, state: &State) -> io::Result<()> {
-        let remove = |(id, own_sidecar): &&(KeptId, Option<String>)| {
-            let map = self.layout.kept(id);
-            let mut found = self.storage.map(&map, Detail::Sizes)?;
-            found.retain(|suffix, file| {
-                !files::is_incidental(suffix) || (suffix == AUXILIARY && Some(&file.tag) == own_sidecar.as_ref())
-            });
-            self.storage.remove(&map, &Vec::from_iter(found.into_keys()), &map.parent())
-        };
-        each(self.storage.width(), &state.expired, remove).map(drop)
+    pub(crate) fn origin_of(&self, draft: DraftId) -> io::Result<Origin> {
+        if !self.has_claimed(draft)? {
+            return Ok(Origin::Unknown);
+        }
+        for number in draft.claim.number + 1.. {
+            match self.record(number)?.map(|record| record.state) {
+                Some(state) if state.current.as_ref().is_some_and(|it| it.draft == draft) => {
+                    return Ok(Origin::Committed);
+                }
+                Some(state) if !state.has_ended(draft) => {}
+                _ => break,
+            }
+        }
+        Ok(Origin::Uncommitted)
     }
+
+    /// What is left to delete of an expired version, unless somebody has written there since.
+    pub(crate) fn remains(&self, (id, record): (KeptId, u64)) -> io::Result<Option<Inventory>> {
+        let (storage, map) = (&self.storage, self.layout.kept(id));
+        let listed = self.record(record)?.into_iter().flat_map(|it| it.expired).find(|it| it.id == id);
+        let Some(listed) = listed else { return Ok(None) };
+        let own_pieces = |(draft, listed): &&(DraftId, Files)| {
+            let found = storage.files(&self.layout.folder(Area::Pieces, *draft), Detail::Tags)?;
+            Ok(if_all_own(found, |path, file| !files::is_sidecar(path) && listed.get(path) == Some(file))
+                .map(|it| (*draft, it)))
+        };
+        let pieces = || each(storage.width(), &listed.pieces, own_pieces);
+        let (found, pieces) = both(storage.width(), || storage.map(&map, Detail::Tags), pieces)?;
+        // An installer that was late has made its copy again, of a later map.
+        let files = if_all_own(found, |suffix, file| {
+            listed.files.get(suffix) == Some(file)
+                || (!files::is_incidental(suffix) && storage.has_copied(&suffixed(&map, suffix), file))
+        });
+        Ok(files.zip(Option::from_iter(pieces)).map(|(files, pieces)| Inventory { id, files, pieces }))
+    }
+
+    fn remove_expired(&self, state: &State) -> io::Result<()> {
+        let Log { storage, layout, .. } = self;
+        let remains = each(storage.width(), &state.expiries, |&&expiry| Ok(self.remains(expiry).ok().flatten()))?;
+        let unchanged = Vec::from_iter(remains.iter().flatten().map(|it| it.id));
+        let remove = |Inventory { id, files, pieces }: &&Inventory| {
+            let drafts = Vec::from_iter(pieces.iter().filter(|it| !it.1.is_empty()).map(|it| it.0));
+            let is_at_out =
+                || Ok(!drafts.is_empty() && self.shown_by(&layout.out)?.iter().any(|it| drafts.contains(it)));
+            if both(storage.width(), is_at_out, || self.is_any_shown(&drafts, &unchanged))? != (false, false) {
+                return Ok(());
+            }
+            let map = layout.kept(id);
+            storage.remove(&map, &Vec::from_iter(files.keys().cloned()), &map.parent())?;
+            pieces.iter().try_for_each(|&(draft, _)| self.remove_pieces(&layout.folder(Area::Pieces, draft)))
+        };
+        each(storage.width(), remains.iter().flatten(), remove).map(drop)
+    }
+}
+
+/// Those of some files that are ours, unless any other one is more than incidental.
+fn if_all_own(mut found: Files, is_own: impl Fn(&str, &Tagged) -> bool) -> Option<Files> {
+    let is_unchanged = files::essential(&found).all(|(suffix, file)| is_own(suffix, file));
+    found.retain(|suffix, file| is_own(suffix, file));
+    is_unchanged.then_some(found)
 }

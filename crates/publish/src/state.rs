@@ -1,11 +1,12 @@
 //! The rule of the log. Each record holds the whole state after it, so the last record is all that a writer needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-const EXPIRED_MAX: usize = 4;
+/// A deletion is tried again until so many later installs have let versions expire.
+const EXPIRIES_MAX: usize = 4;
 
 /// A number in a log. A log that is removed and begun again has another id, in which the old numbers mean nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -129,10 +130,17 @@ pub(crate) struct State {
     pub is_pending: bool,
     /// Until then, the version whose place it takes.
     pub replaced: Option<Version>,
-    /// The version that is kept until the next install.
+    /// The version that the last install has replaced, if that was as we wrote it.
     pub previous: Option<Version>,
-    /// The last few before that, in case those who were to delete them were killed, with the tags of their own sidecars.
-    pub expired: Vec<(KeptId, Option<String>)>,
+    /// Such versions before it that have yet to expire, the oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<(KeptId, Version)>,
+    /// How many of the last installs in a row were not [completed](State::completed).
+    #[serde(default)]
+    pub uncompleted: u64,
+    /// The last versions that have expired, each with the number of the record that lists its files.
+    #[serde(default)]
+    pub expiries: Vec<(KeptId, u64)>,
     /// The versions that are kept until somebody removes them, with the numbers of their commits.
     pub retained: Vec<(KeptId, Option<u64>)>,
     /// The drafts whose folders something outside the log may name.
@@ -200,19 +208,12 @@ impl State {
         Some(next)
     }
 
-    /// After an install. It has no `stamps` if the version's parts were gone. The previous version expires only if it is
-    /// `unused`: as it was written, and named by no other file.
-    pub fn installed(&self, stamps: Option<Stamps>, displaced: Displaced, is_previous_unused: bool) -> State {
+    /// After an install, which by itself lets nothing expire. It has no `stamps` if the version's parts were gone.
+    pub fn installed(&self, stamps: Option<Stamps>, displaced: Displaced) -> State {
         assert!(self.is_pending, "only a commit is installed");
-        let mut next = State { is_pending: false, replaced: None, previous: None, ..self.claimed() };
-        match self.previous.as_ref().zip(self.previous_id()) {
-            Some((previous, id)) if is_previous_unused && stamps.is_some() => {
-                next.expired.insert(0, (id, previous.stamps.clone().and_then(|it| it.sidecar)));
-                next.expired.truncate(EXPIRED_MAX);
-            }
-            Some((previous, id)) => next.retain(id, Some(previous)),
-            None => {}
-        }
+        let earlier = self.spares().map(|(id, version)| (id, version.clone())).collect();
+        let mut next = State { is_pending: false, replaced: None, previous: None, earlier, ..self.claimed() };
+        next.uncompleted = self.uncompleted.saturating_add(1);
         match (displaced, &self.replaced) {
             (Displaced::Intact(kept), Some(old)) => next.previous = Some(Version { stamps: Some(kept), ..old.clone() }),
             // Its index may have been given another name.
@@ -223,9 +224,28 @@ impl State {
         next
     }
 
+    /// The same state, where the version's own writer has completed its install. Only that ends the time of any version:
+    /// of those before the last other one that was completed. Each expires if it `is_unused`, and is else set aside.
+    pub fn completed(mut self, mut is_unused: impl FnMut(KeptId, &Version) -> bool) -> State {
+        let last_completed = self.version().saturating_sub(std::mem::take(&mut self.uncompleted));
+        let versions = self.spares().map(|(_, version)| version).chain(&self.current);
+        let last_converged = versions.filter(|it| !it.is_provisional).map(|it| it.number).max();
+        for (id, version) in Vec::from_iter(self.earlier.extract_if(.., |(id, _)| id.version < last_completed)) {
+            if Some(version.number) != last_converged && !version.is_foreign && is_unused(id, &version) {
+                self.expiries.insert(0, (id, self.at.number));
+            } else {
+                self.retain(id, Some(&version));
+            }
+        }
+        self.expiries = self.expiries.chunk_by(|a, b| a.1 == b.1).take(EXPIRIES_MAX).flatten().copied().collect();
+        self
+    }
+
     /// The same state, which knows how many files its last install has kept.
     pub fn with_kept_files(mut self, count: usize) -> State {
-        self.file_counts.retain(|(id, _)| self.expired.iter().all(|(expired, _)| expired != id));
+        let ids = self.spares().map(|it| it.0).chain(self.retained.iter().map(|it| it.0));
+        let ids = HashSet::<_>::from_iter(ids.chain(self.expiries.iter().map(|it| it.0)));
+        self.file_counts.retain(|(id, _)| ids.contains(id));
         self.file_counts.extend(self.current.as_ref().filter(|_| count > 1).map(|it| (it.displaces(), count)));
         self
     }
@@ -255,15 +275,15 @@ impl State {
 
     /// Whether anything needs the [folders](Folder) of a draft. Once nothing does, no later version can share them.
     pub fn needs(&self, draft: DraftId) -> bool {
-        let mut folders =
-            [&self.current, &self.replaced, &self.previous].into_iter().flatten().flat_map(|it| &it.folders);
-        self.pinned.contains(&draft) || folders.any(|folder| folder.draft == draft)
+        let versions = self.spares().map(|(_, version)| version).chain(&self.replaced).chain(&self.current);
+        self.pinned.contains(&draft) || versions.flat_map(|it| &it.folders).any(|folder| folder.draft == draft)
     }
 
-    /// Where the previous version is kept.
-    pub fn previous_id(&self) -> Option<KeptId> {
+    /// The kept versions that will expire in time, the oldest first, each with where it is kept.
+    pub fn spares(&self) -> impl Iterator<Item = (KeptId, &Version)> {
         let successor = if self.is_pending { &self.replaced } else { &self.current };
-        self.previous.as_ref().and(successor.as_ref()).map(Version::displaces)
+        let previous = successor.as_ref().map(Version::displaces).zip(self.previous.as_ref());
+        self.earlier.iter().map(|(id, version)| (*id, version)).chain(previous)
     }
 }
 

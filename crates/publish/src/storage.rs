@@ -202,6 +202,11 @@ pub(crate) trait Storage: Send + Sync {
     /// that one of those has finished.
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>>;
 
+    /// Whether an install of this process has made this file, as a copy of one at OUT.
+    fn has_copied(&self, _kept: &Place, _file: &Tagged) -> bool {
+        false
+    }
+
     /// Itself, if the output is one whose chunks can be [placed](crate::placing).
     fn placing(&self) -> Option<&dyn Placing> {
         None
@@ -257,4 +262,9 @@ pub(crate) fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> 
         Err(error) if matches!(error.kind(), NotFound | NotADirectory | InvalidFilename) => Ok(None),
         found => found.map(Some),
     }
+}
+
+/// Some folders are only for the map's writers.
+pub(crate) fn unless_denied<T: Default>(outcome: io::Result<T>) -> io::Result<T> {
+    outcome.or_else(|why| if why.kind() == io::ErrorKind::PermissionDenied { Ok(T::default()) } else { Err(why) })
 }

@@ -7,11 +7,18 @@ use seamline_store::Place;
 use crate::files;
 use crate::log::{Event, Log};
 use crate::state::{Displaced, Folder, State};
-use crate::storage::{Detail, Installed, Plan, both, each};
+use crate::storage::{Detail, Installed, Plan, each};
+
+/// Who installs a version.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Installer {
+    ItsWriter,
+    Another,
+}
 
 impl Log {
     /// Finishes the install that is pending in this state, if one is, and gives a later state.
-    pub(crate) fn settle(&self, state: State) -> io::Result<State> {
+    pub(crate) fn settle(&self, state: State, by: Installer) -> io::Result<State> {
         let Some(version) = state.current.as_ref().filter(|_| state.is_pending) else { return Ok(state) };
         let Some(Event::Commit(plan)) = self.record(version.commit)?.map(|record| record.event) else {
             return Err(io::Error::new(ErrorKind::InvalidData, "a record of its log is missing"));
@@ -19,7 +26,7 @@ impl Log {
         // A commit counts only if all its parts are there, and its writer may have been dead for long.
         let is_whole = self.storage.has_parts(version, &plan)? && self.incomplete(&version.folders)?.is_none();
         let plan = is_whole.then(|| self.storage.catch_up(plan)).transpose()?;
-        self.install(state, plan.as_deref())
+        self.install(state, plan.as_deref(), by)
     }
 
     /// One of these folders that has lost parts, if any has.
@@ -32,7 +39,7 @@ impl Log {
     }
 
     /// The same for one who has the commit's plan. Without one, it only records that the version is lost.
-    pub(crate) fn install(&self, state: State, plan: Option<&Plan>) -> io::Result<State> {
+    pub(crate) fn install(&self, state: State, plan: Option<&Plan>, by: Installer) -> io::Result<State> {
         let version = state.current.clone().expect("there is a commit");
         let is_this = |state: &State| state.is_pending && state.version() == version.number;
         let latest = || Ok(self.follow(state.at.number + 1, |_| {})?.unwrap_or_else(|| state.clone()));
@@ -44,11 +51,11 @@ impl Log {
                 Ok(Some(Installed { stamps: None, displaced: kept.clone(), kept }))
             }
         };
-        let is_spare = || Ok(self.is_previous_spare(&state));
-        let (Installed { stamps, displaced, kept }, is_spare) = match both(self.storage.width(), install, is_spare) {
-            Ok((Some(installed), is_spare)) => (installed, is_spare),
+        let late = || latest().inspect(|state| self.collect(state));
+        let Installed { stamps, displaced, kept } = match install() {
+            Ok(Some(installed)) => installed,
             Err(error) if is_pending()? => return Err(error),
-            _ => return latest(),
+            _ => return late(),
         };
         let own = state.replaced.as_ref().filter(|it| !it.is_foreign);
         let count = files::essential(&kept).count();
@@ -61,11 +68,12 @@ impl Log {
             _ if files::has_map(&displaced) => Displaced::Unknown,
             _ => Displaced::Nothing,
         };
-        let is_unused = is_spare && !self.is_previous_shown(&state, matches!(displaced(), Displaced::Intact(_)));
         let mut tail = state.clone();
         while is_this(&tail) {
-            let next = tail.installed(stamps.clone(), displaced(), is_unused).with_kept_files(count);
-            tail = self.append(Event::Install, next)?.unwrap_or_else(|other| other);
+            let next = tail.installed(stamps.clone(), displaced());
+            let is_completed = by == Installer::ItsWriter && stamps.is_some();
+            let (next, expired) = if is_completed { self.complete(&next) } else { (next, Vec::new()) };
+            tail = self.append_install(next.with_kept_files(count), expired)?.unwrap_or_else(|other| other);
         }
         Ok(tail)
     }

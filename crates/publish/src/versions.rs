@@ -1,5 +1,6 @@
 //! Lists the versions of an output, and brings one back.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use seamline_io::OutputError;
@@ -10,8 +11,10 @@ use crate::draft::{Contents, Draft, Original, Part, Published, Terms, Writer};
 use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
+use crate::removal::Origin;
 use crate::state::{Area, DraftId, KeptId, Version};
-use crate::storage::{Detail, each, unless_absent};
+use crate::storage::{Detail, each, unless_absent, unless_denied};
+use crate::upkeep::Installer;
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
 const FILES_AT_ONCE: usize = 16;
@@ -22,7 +25,7 @@ const FILES_AT_ONCE: usize = 16;
 pub enum Kept {
     /// It is at OUT.
     Current,
-    /// Until the next commit.
+    /// Until it expires, most often with the next commit.
     Previous,
     /// Until somebody removes it, since it was edited or is not ours.
     SetAside,
@@ -52,7 +55,7 @@ impl Log {
     pub fn finish_install(&self) -> Result<Log, OutputError> {
         let mut tail = (*self.tail).clone();
         while tail.is_pending {
-            tail = self.settle(tail).map_err(|cause| self.failed(cause))?;
+            tail = self.settle(tail, Installer::Another).map_err(|cause| self.failed(cause))?;
         }
         if self.tail.is_pending {
             self.collect(&tail);
@@ -78,13 +81,15 @@ impl Log {
             };
             let is = |id: KeptId| name.as_ref() == Some(&id.to_string());
             let retained = tail.retained.iter().find(|(id, _)| is(*id));
+            let spare = tail.spares().find(|(id, _)| is(*id)).map(|(_, version)| version.clone());
+            let expiry = tail.expiries.iter().find(|(id, _)| is(*id));
             let number = name.as_deref().map_or(Some(tail.version()), number_in);
             let (kept, version) = match retained {
                 _ if found.is_empty() => return Ok(None),
                 _ if !files::has_map(&found) => (Kept::OnlySidecars, None),
                 _ if name.is_none() => (Kept::Current, tail.current.clone()),
-                _ if tail.previous_id().is_some_and(is) => (Kept::Previous, tail.previous.clone()),
-                _ if tail.expired.iter().any(|(id, _)| is(*id)) => return Ok(None),
+                _ if spare.is_some() => (Kept::Previous, spare),
+                _ if expiry.map_or(Ok(None), |&it| self.remains(it))?.is_some() => return Ok(None),
                 // A later install may be in the middle of keeping it.
                 None if number >= Some(tail.version() - u64::from(tail.is_pending)) && self.has_moved_on()? => {
                     return Ok(None);
@@ -106,11 +111,13 @@ impl Log {
     /// The folders of pieces that no index is known to show.
     fn lone_pieces(&self, listed: &[Listed]) -> io::Result<Vec<Listed>> {
         let Log { storage, layout, tail } = self;
-        let mut lone = tail.pinned.clone();
+        let names =
+            if layout.is_mosaic() { unless_denied(storage.entries(&layout.area(Area::Pieces)))? } else { Vec::new() };
+        let mut lone = BTreeSet::from_iter(names.iter().filter_map(|name| DraftId::parse(name)));
         lone.retain(|draft| {
             listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).all(|it| it.draft != *draft)
         });
-        if lone.is_empty() || !layout.is_mosaic() {
+        if lone.is_empty() {
             return Ok(Vec::new());
         }
         let shown = match self.shown_by_copies(|_| true).and_then(|it| Ok(&it | &self.shown_by(&layout.out)?)) {
@@ -118,6 +125,10 @@ impl Log {
             shown => shown?,
         };
         let list = |&&draft: &&DraftId| {
+            if !tail.pinned.contains(&draft) && (!tail.has_ended(draft) || self.origin_of(draft)? != Origin::Committed)
+            {
+                return Ok(None);
+            }
             let place = layout.folder(Area::Pieces, draft);
             let bytes = files::bytes(&storage.files(&place, Detail::Sizes)?);
             Ok((bytes > 0).then(|| Listed { name: "-".into(), kept: Kept::OnlyPieces, place, bytes, version: None }))

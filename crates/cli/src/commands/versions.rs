@@ -30,7 +30,7 @@ pub struct Arguments {
 pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure> {
     let read = || {
         let log = Log::read(&output)?;
-        // One more commit would let the version expire that is to be restored.
+        // Whoever goes back does not want a killed writer's map to be published first.
         let log = if restore.is_some() { log.finish_install()? } else { log.finish_commit()? };
         let versions =
             log.versions().map_err(|why| Failure::Failed(format!("{} cannot be read: {why}", log.place())))?;

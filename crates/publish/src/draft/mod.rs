@@ -20,6 +20,7 @@ use crate::nonce;
 use crate::placing::Receipts;
 use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
 use crate::storage::{Detail, MANY, Obstacle, Placed, Plan, Staging, Step, both};
+use crate::upkeep::Installer;
 
 /// How long the machines that were in the middle of a request to a store are given to end it, once their claim has been
 /// withdrawn. One that takes longer clears up after itself.
@@ -207,7 +208,7 @@ impl Draft {
             self.check_rights(state, is_occupied)?;
         }
         if is_occupied {
-            let folders = state.current.iter().chain(&state.previous).flat_map(|it| &it.folders);
+            let folders = state.spares().map(|it| it.1).chain(&state.current).flat_map(|it| &it.folders);
             let doomed = folders.filter(|it| !state.pinned.contains(&it.draft)).map(|it| self.log.place_of(it));
             objection(&Occupant {
                 version: state.current.as_ref(),
@@ -290,6 +291,11 @@ impl Draft {
 
     fn id(&self) -> DraftId {
         self.claim.draft
+    }
+
+    /// Who it is to the version of its own claim.
+    fn installer(&self) -> Installer {
+        if self.claim.is_from_an_intent { Installer::Another } else { Installer::ItsWriter }
     }
 
     fn author(&self) -> Author {
@@ -495,7 +501,8 @@ impl Draft {
         loop {
             let (standing, state) = self.trace()?;
             if state.is_pending && !matches!(standing, Standing::Published | Standing::Unseen | Standing::Withdrawn) {
-                self.log.settle(state).map_err(failed)?;
+                let by = if standing == Standing::Committed { self.installer() } else { Installer::Another };
+                self.log.settle(state, by).map_err(failed)?;
                 continue;
             }
             if self.has_same_answer(&standing, contents) || !self.judge(&standing)? {
@@ -512,7 +519,10 @@ impl Draft {
             self.may_be_committed.store(true, SeqCst);
             let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
             let (number, kept) = committed.current.as_ref().map(|it| (it.number, it.displaces())).expect("it is ours");
-            let state = self.log.install(committed, Some(&plan)).map_err(|cause| self.log.uninstalled(cause))?;
+            let state = self
+                .log
+                .install(committed, Some(&plan), self.installer())
+                .map_err(|cause| self.log.uninstalled(cause))?;
             if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
                 self.log.collect(&state);
                 let is_set_aside = state.retained.iter().any(|(id, _)| *id == kept);
@@ -611,7 +621,7 @@ impl Draft {
         loop {
             match self.trace()? {
                 (Standing::Committed, state) => {
-                    drop(self.log.settle(state).map_err(|cause| self.log.uninstalled(cause))?)
+                    drop(self.log.settle(state, self.installer()).map_err(|cause| self.log.uninstalled(cause))?)
                 }
                 (Standing::Published, state) => {
                     self.log.collect(&state);
@@ -718,7 +728,7 @@ impl Log {
                 .for_each(|&claim| self.unplace(&state, claim));
             let is_committed = state.current.as_ref().is_some_and(|it| is_the_jobs(&it.author));
             if is_committed && state.is_pending {
-                self.settle(state).map_err(|cause| self.uninstalled(cause))?;
+                self.settle(state, Installer::Another).map_err(|cause| self.uninstalled(cause))?;
             }
             return Ok(is_committed);
         }

@@ -138,7 +138,9 @@ impl Installer<'_> {
         for _ in 0..TRIES {
             if let Some(tag) = self.transfer((&object, size), &kept, None, Fence::Condition)? {
                 pulse::advance();
-                return Ok(Some(Tagged { size, tag }));
+                let copy = Tagged { size, tag };
+                self.objects.copied.lock().unwrap().insert(kept.to_string(), copy.clone());
+                return Ok(Some(copy));
             }
             match (bucket.head(&object)?, bucket.head(&kept)?) {
                 (Some(now), None) => size = now.size,

@@ -66,6 +66,8 @@ pub(crate) struct Objects {
     copies_by_uploads: OnceLock<bool>,
     /// The tags of the objects that have turned out to be tombstones.
     tombstones: Mutex<BTreeSet<String>>,
+    /// The kept objects that this process has made, by their URLs.
+    copied: Mutex<Files>,
 }
 
 /// Reads an object from its start to its end.
@@ -95,6 +97,7 @@ impl Objects {
             conditions: OnceLock::new(),
             copies_by_uploads: OnceLock::new(),
             tombstones: Mutex::default(),
+            copied: Mutex::default(),
         }
     }
 
@@ -434,6 +437,10 @@ impl Storage for Objects {
 
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>> {
         install::Installer { objects: self, version, plan, is_pending, key: crate::random() as u32 }.run().map(Some)
+    }
+
+    fn has_copied(&self, kept: &Place, file: &Tagged) -> bool {
+        self.copied.lock().unwrap().get(&kept.to_string()) == Some(file)
     }
 
     fn placing(&self) -> Option<&dyn Placing> {

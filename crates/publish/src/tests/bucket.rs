@@ -69,6 +69,18 @@ impl Server {
         }
     }
 
+    /// The kept objects that were copied again after they had been deleted.
+    pub fn late_copies(&self) -> Vec<String> {
+        let (mut deleted, mut late) = (BTreeSet::new(), Vec::new());
+        for Request(write, key, _) in self.past.iter().filter(|it| it.1.contains("/kept/")) {
+            match write {
+                Write::Delete => drop(deleted.insert(key)),
+                _ => late.extend(deleted.contains(key).then(|| key.clone())),
+            }
+        }
+        late
+    }
+
     fn serve(&mut self, Request(write, key, condition): Request) -> io::Result<Option<String>> {
         let (content, is_ignored) = match &write {
             Write::Complete(upload, _) if !self.uploads.contains(upload) => return Err(ErrorKind::NotFound.into()),

@@ -235,6 +235,11 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
         });
         history.check_out();
         let commits = history.check_order();
+        if let (Medium::Store(server), 1..) = (&history.site.medium, killed) {
+            // Only the installer that made such a copy could tell it from somebody's edit.
+            let mut server = server.lock().unwrap();
+            server.late_copies().iter().for_each(|key| drop(server.objects.remove(key)));
+        }
         history.check_aftermath(!(has_a_user || (is_in_a_store && has_late_requests)));
         [roles.len(), killed, commits, history.by_hand.lock().unwrap().len()]
     };

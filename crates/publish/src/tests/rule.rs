@@ -85,7 +85,8 @@ impl Model {
     fn installs(&self) -> impl Iterator<Item = Model> {
         [false, true].into_iter().filter(|_| self.log.is_pending).map(|is_edited| {
             let displaced = if is_edited { Displaced::Unknown } else { Displaced::Intact(Stamps::default()) };
-            let mut next = Model { log: self.log.installed(Some(Stamps::default()), displaced, true), ..self.clone() };
+            let log = self.log.installed(Some(Stamps::default()), displaced).completed(|_, _| true);
+            let mut next = Model { log, ..self.clone() };
             next.edited.extend(is_edited.then(|| self.log.version() - 1));
             next
         })
@@ -93,7 +94,7 @@ impl Model {
 
     fn check_what_is_kept(&self) {
         let last = self.commits.len() as u64;
-        let has_expired = |number| self.log.expired.iter().any(|(id, _)| id.version == number);
+        let has_expired = |number| self.log.expiries.iter().any(|(id, _)| id.version == number);
         for &number in self.edited.iter().chain(&[last.saturating_sub(1), last]) {
             assert!(!has_expired(number), "a version has expired too soon");
             assert!(

@@ -189,11 +189,10 @@ def test_a_node_that_is_cut_off_shows_a_revoked_viewer_nothing(relayed):
     assert call(cluster, apart, "GET", f"jobs/{job}", token=token, seconds=30)[0] != 200
 
 
-@pytest.mark.known_bug("Q35", certain=False)
 def test_the_reason_why_a_job_waits_names_nobody_elses(up):
     cluster, model = up(1), "mosaic:1000x1000"
     token, private = users.add(cluster, "bob"), finish(cluster, "n1", "private")
     cluster.up("--disk", cluster.ask("label", model, "--dry-run")[0]["disk_needed_bytes"] + 1, "--nodes", 1)
     job = users.submit(cluster, token, {"key": "k", "model": model})
     reason = rig.until(lambda: call(cluster, "n1", "GET", f"jobs/{job}", token=token)[1]["reason"], "the job to wait")
-    assert private not in reason
+    assert private not in reason and "operator" not in reason

@@ -136,16 +136,14 @@ impl Scheduler {
         }
         let mut pool = Pool::of(nodes, jobs);
         let mut examined = 0;
-        let mut strongest = None;
+        let mut strongest = Hold::None;
         for id in self.line(nodes, jobs) {
             let job = &jobs[id];
             let least = if job.is_long() { Hold::Long } else { Hold::All };
             // A job that has started is never held, since it may have the very disk that the other waits for.
-            let is_held =
-                |&(hold, _): &(Hold, JobId)| hold >= least && !job.committed.has_ended() && !has_started(nodes, job);
-            let held_by = strongest.filter(is_held).map(|(_, ahead)| ahead);
+            let is_held = strongest >= least && !job.committed.has_ended() && !has_started(nodes, job);
             if self.queue.remove(&id) {
-                let lacks_room = place_job(cx, nodes, jobs, &mut pool, id, held_by);
+                let lacks_room = place_job(cx, nodes, jobs, &mut pool, id, is_held);
                 let mut hold = Hold::None;
                 if lacks_room && examined < EXAMINED_MAX {
                     examined += 1;
@@ -155,9 +153,7 @@ impl Scheduler {
                 job.hold = hold;
                 self.placed.insert(id, Basis::of(job));
             }
-            if jobs[id].hold > strongest.map_or(Hold::None, |(hold, _)| hold) {
-                strongest = Some((jobs[id].hold, id));
-            }
+            strongest = strongest.max(jobs[id].hold);
         }
     }
 
@@ -204,7 +200,7 @@ impl Scheduler {
                 }
             }
             *pool = Pool::of(nodes, jobs);
-            place_job(cx, nodes, jobs, pool, id, None);
+            place_job(cx, nodes, jobs, pool, id, false);
             return Hold::None;
         }
         if has_disk_soon && has_memory(nodes, jobs, id, |job| is_passing(job) || is_lower(job)) {
@@ -218,7 +214,7 @@ impl Scheduler {
     }
 
     fn pause(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, id: JobId, other: JobId) {
-        cx.log(format!("job {id} gives way to job {other}"));
+        cx.log(format!("job {id} gives way to a job of a higher priority"));
         let Some(job) = jobs.edit(id) else { return };
         job.yielded_to = Some(other);
         // Its turn in this pass is still to come, and gives it its state.

@@ -12,6 +12,9 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tools"))
 
+# Or a test without the fixture `cloud` would have Ray start a head of its own, which asks the clouds' metadata services.
+os.environ["RAY_ENABLE_AUTO_CONNECT"] = "0"
+
 
 def pytest_configure(config):
     # Linux may share the cores evenly between sessions, and each node has one. If all of pytest's workers together had

@@ -628,3 +628,4 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Evidence of two samples was read as one](evidence-of-two-samples.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)
 - [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)
+- [In the tests, Ray's head sent requests beyond the machine](ray-in-the-tests-reached-out.md)

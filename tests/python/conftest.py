@@ -36,3 +36,4 @@ def cloud(monkeypatch):
     yield cluster
     cluster.down()
     cluster.scratch.cleanup()
+    assert not cluster.has_reached_out(), "Ray has tried to send a request beyond this machine"

@@ -3,7 +3,9 @@ import contextlib
 import os
 import random
 import secrets
+import select
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -27,6 +29,21 @@ class RayCluster:
         self.machines = {}
         # A socket's path must be short, and pytest's folders are not.
         self.scratch = tempfile.TemporaryDirectory(prefix="ray")
+        # Even with its usage statistics off, the head asks each cloud's metadata service where it runs, unless this
+        # file in its home folder tells it.
+        Path(self.scratch.name, "ray_bootstrap_config.yaml").write_text("provider: {type: local}\n")
+        # Any other HTTP request for a host beyond this machine ends here, unanswered.
+        self.dead_end = socket.create_server(("127.0.0.1", 0))
+
+    def environment(self):
+        proxy = f"http://127.0.0.1:{self.dead_end.getsockname()[1]}"
+        proxies = {"http_proxy": proxy, "https_proxy": proxy, "no_proxy": "localhost,127.0.0.1,127.0.0.0/8"}
+        proxies |= {name.upper(): value for name, value in proxies.items()}
+        # Given an address, the head reports there that its statistics are off.
+        return os.environ | proxies | {"HOME": self.scratch.name, "RAY_USAGE_STATS_REPORT_URL": ""}
+
+    def has_reached_out(self):
+        return bool(select.select([self.dead_end], [], [], 0)[0])
 
     def up(self, machines):
         # The head listens on every address. Lower ports are those of other tests' clusters, and higher ones the kernel's.
@@ -45,7 +62,9 @@ class RayCluster:
         command += ["--min-worker-port=0", "--max-worker-port=0", "--dashboard-agent-listen-port=0", *options]
         log = Path(self.scratch.name, f"{machine}.log")
         with log.open("w") as out:
-            process = self.machines[machine] = subprocess.Popen(command, stdout=out, stderr=out, start_new_session=True)
+            process = self.machines[machine] = subprocess.Popen(
+                command, stdout=out, stderr=out, env=self.environment(), start_new_session=True
+            )
         rig.until(lambda: process.poll() is not None or "--block" in log.read_text(), "a Ray node")
         assert process.poll() is None, log.read_text()
         if machine == 0:

@@ -1,6 +1,7 @@
 """Seamline's nodes, launched on a real Ray cluster."""
 import os
 import signal
+from pathlib import Path
 
 import pytest
 import ray
@@ -85,3 +86,10 @@ def test_a_node_that_cannot_start_says_why(cloud, tmp_path):
     cloud.up(1)
     with pytest.raises(seamline.Failed, match="cannot start.*no-such-etcd"):
         seamline.ray.start(tmp_path / "team", data=str(tmp_path / "disks"), etcd_program="no-such-etcd", timeout=300)
+
+
+def test_the_head_in_these_tests_asks_no_metadata_service(cloud):
+    cloud.up(1)
+    log = Path(cloud.scratch.name, "session_latest/logs/dashboard.log")
+    rig.until(lambda: "Usage reporting is disabled" in log.read_text(), "the head to have looked where it runs")
+    assert not cloud.has_reached_out()

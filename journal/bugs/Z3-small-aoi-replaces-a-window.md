@@ -14,4 +14,6 @@
 
 **Test.** `test_a_small_area_replaces_no_map_that_contains_it`.
 
-**Open.** No fix has been tried yet.
+**Fixed.** An area is compared with the ground that the old map covers, whatever its grid, as long as the two grids overlap. That needs no bounds. If nothing is recorded, the pixels with data are counted in the old raster. A `.npy` without its log is still only set aside, like any file that is no raster.
+
+**Cost.** A map without its log is read or sampled before a job with `--aoi`.

@@ -17,4 +17,4 @@ Both repeat every time. With `output=`, or with `save` to a `.tif`, the first is
 
 **Tests.** `test_a_small_area_does_not_replace_a_whole_array` and `test_hurried_results_leave_the_last_converged_array`.
 
-**Open.** No fix has been tried yet.
+**Fixed.** Saved arrays and weights go through the job's own draft. The result of an update is saved as a map of its own, where that draft would have asked for its parent.

@@ -2,11 +2,12 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use pyo3::prelude::*;
 use seamline_cli::Answer;
-use seamline_io::Staged;
-use seamline_job::{Beginning, Destination, Inputs, PlainFile};
+use seamline_io::{OutputError, Staged};
+use seamline_job::{Beginning, Destination, Draft, Inputs, PlainFile, Task};
 
 use crate::jobs::read;
 use crate::raster::Reader;
@@ -45,6 +46,13 @@ pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
     Ok(classes.map(|class| (codes.code(class), legend.colour(class))).collect())
 }
 
+/// The draft that the job itself would have had there. A copy of an update is a map of its own.
+fn draft_of(Answer { best, window, .. }: &Answer, path: PathBuf, overwrite: bool) -> Result<Draft, OutputError> {
+    let to = Destination { path, window: *window, overwrite, ..Destination::default() };
+    let afresh = best.task.label_config().map(Task::LabelGrid);
+    to.draft(Beginning::now(&to), afresh.as_ref().unwrap_or(&best.task), &best.model)
+}
+
 /// Writes the raster that the job itself would have. `values` are its classes, and not their codes, or its probabilities as (y, x, classes).
 #[pyfunction]
 pub fn save_raster(
@@ -54,21 +62,26 @@ pub fn save_raster(
     path: PathBuf,
     overwrite: bool,
 ) -> PyResult<()> {
-    let Answer { best, window, .. } = read(answer, "the answer")?;
+    let answer: Answer = read(answer, "the answer")?;
     seamline_raster::reread_store_settings();
     let save = || {
-        let to = Destination { path, window, overwrite, ..Destination::default() };
-        let mut draft = to.draft(Beginning::now(&to), &best.task, &best.model)?;
+        let mut draft = draft_of(&answer, path, overwrite)?;
         draft.begin()?;
         draft.paint_whole(values)?;
-        draft.prepare(best.report_for_files())?.commit()
+        draft.prepare(answer.best.report_for_files())?.commit()
     };
     python.detach(save).map(drop).map_err(raise)
 }
 
 /// A plain file that is being written. Like the program's outputs, it appears whole or not at all.
 #[pyclass]
-pub struct NewFile(Option<(PlainFile, Staged)>);
+pub struct NewFile(Option<(Target, Staged)>);
+
+enum Target {
+    /// With the report that it belongs to.
+    Result(Box<Mutex<Draft>>, serde_json::Value),
+    Other(Box<PlainFile>),
+}
 
 #[pymethods]
 impl NewFile {
@@ -83,12 +96,21 @@ impl NewFile {
         overwrite: bool,
     ) -> PyResult<NewFile> {
         let answer: Option<Answer> = answer.map(|answer| read(answer, "the answer")).transpose()?;
-        let all = answer.map(|answer| answer.best.model.inputs).into_iter().chain(like.map(Reader::inputs));
+        let all = answer.iter().map(|answer| answer.best.model.inputs.clone()).chain(like.map(Reader::inputs));
         Inputs::from_iter(all).and(Inputs::named(inputs)).check_apart([&*path].into_iter()).map_err(raise)?;
         let file = seamline_job::claim_plain_file(&path, 0).map_err(raise)?;
-        let mut place = PlainFile::begin(&path).map_err(raise)?;
-        place.claim(overwrite).map_err(raise)?;
-        Ok(NewFile(Some((place, file))))
+        let claim = || match answer {
+            Some(answer) => {
+                let mut draft = draft_of(&answer, path, overwrite)?;
+                draft.announce()?;
+                Ok(Target::Result(Mutex::new(draft).into(), answer.best.report_for_files().clone()))
+            }
+            None => {
+                let mut place = PlainFile::begin(&path)?;
+                place.claim(overwrite).map(|()| Target::Other(place.into()))
+            }
+        };
+        Ok(NewFile(Some((claim().map_err(raise)?, file))))
     }
 
     fn write(&self, python: Python<'_>, content: &[u8]) -> PyResult<()> {
@@ -99,8 +121,16 @@ impl NewFile {
     /// `sidecar` is the content of its `.aux.xml`.
     #[pyo3(signature = (sidecar = None))]
     fn publish(&mut self, python: Python<'_>, sidecar: Option<&[u8]>) -> PyResult<()> {
-        let (place, file) = self.0.take().ok_or_else(published)?;
-        python.detach(|| place.publish(&file.finish()?, sidecar)).map_err(raise)
+        let (target, file) = self.0.take().ok_or_else(published)?;
+        let publish = || match target {
+            Target::Result(draft, report) => {
+                let mut draft = draft.into_inner().expect("it is never locked");
+                draft.fill_with(file.finish()?);
+                draft.prepare(&report)?.commit().map(drop)
+            }
+            Target::Other(place) => place.publish(&file.finish()?, sidecar),
+        };
+        python.detach(publish).map_err(raise)
     }
 }
 

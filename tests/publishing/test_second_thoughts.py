@@ -43,8 +43,8 @@ def test_versions_of_a_map_leaves_it_beside_its_own_confidence(store, nights, mo
 @pytest.mark.parametrize(
     "case",
     [
-        pytest.param("of a window", marks=pytest.mark.known_bug("Z3", certain=False)),
-        pytest.param("without its log", marks=pytest.mark.known_bug("Z3", certain=False)),
+        "of a window",
+        "without its log",
         "control",
     ],
 )
@@ -57,6 +57,27 @@ def test_a_small_area_replaces_no_map_that_contains_it(disk, nights, tmp_path, c
     assert trial.returncode == 2 and "--overwrite" in trial.stderr
 
 
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
+def test_an_areas_map_without_its_log_gives_way_to_that_area_but_not_to_a_smaller_one(disk, nights, tmp_path, name):
+    def label(width):
+        area = rasters.write(tmp_path / "area.tif", np.ones((9, width), np.uint8))
+        return disk.run(*nights[0].command, "--aoi", area, "-o", disk.url(name))
+
+    jobs.output_of(label(400))
+    shutil.rmtree(disk.path / ".seamline")
+    assert "--aoi leaves only 45" in label(5).stderr
+    jobs.output_of(label(400))
+
+
+@pytest.mark.parametrize("name", ["map.zarr", "map.npy"])
+def test_a_window_gives_way_only_to_an_area_that_is_as_large(disk, nights, tmp_path, name):
+    job = *nights[0].command, "-o", disk.url(name)
+    jobs.output_of(disk.run(*job, "--window", "0,0,12x100"))
+    for width, code in (5, 2), (400, 0):
+        area = rasters.write(tmp_path / "area.tif", np.ones((9, width), np.uint8))
+        assert disk.run(*job, "--aoi", area).returncode == code
+
+
 def write(how, night, path, **options):
     options |= {"scores": "logits", "smoothing": 1.5, "threads": 1}
     result = seamline.label(str(night.plain[1]), output=path if how == "output" else None, **options)
@@ -65,7 +86,7 @@ def write(how, night, path, **options):
     return result
 
 
-@pytest.mark.parametrize("how", [pytest.param("save", marks=pytest.mark.known_bug("Z4", certain=False)), "output"])
+@pytest.mark.parametrize("how", ["save", "output"])
 def test_a_small_area_does_not_replace_a_whole_array(disk, nights, tmp_path, how):
     write("output", nights[0], disk.url("map.npy"))
     field = rasters.write(tmp_path / "field.tif", np.ones((5, 5), np.uint8))
@@ -73,7 +94,25 @@ def test_a_small_area_does_not_replace_a_whole_array(disk, nights, tmp_path, how
         write(how, nights[0], disk.url("map.npy"), aoi=str(field))
 
 
-@pytest.mark.parametrize("how", [pytest.param("save", marks=pytest.mark.known_bug("Z4", certain=False)), "output"])
+def test_a_saved_array_gives_way_to_a_part_of_itself_only_if_that_is_asked_for(disk, nights, tmp_path):
+    write("save", nights[0], out := disk.url("map.npy"))
+    field = rasters.write(tmp_path / "field.tif", np.ones((5, 5), np.uint8))
+    part = write("in memory", nights[0], None, aoi=str(field))
+    with pytest.raises(seamline.BadInput, match="overwrite"):
+        part.save(out)
+    part.save(out, overwrite=True)
+    assert np.array_equal(np.load(out), part)
+
+
+@pytest.mark.parametrize("name", ["copy.npy", "copy.tif"])
+def test_an_updated_array_can_be_saved_elsewhere(disk, nights, name):
+    write("output", nights[0], disk.url("map.npy"))
+    updated = write("output", nights[1], disk.url("map.npy"), update=True)
+    updated.save(disk.url(name))
+    assert holds(disk.path / name, updated.labels)
+
+
+@pytest.mark.parametrize("how", ["save", "output"])
 def test_hurried_results_leave_the_last_converged_array(disk, nights, how):
     assert write("output", nights[0], disk.url("map.npy")).converged
     for night in nights[1:3]:

@@ -73,7 +73,7 @@ impl Area {
 
     /// The same with the number of its pixels, which is an estimate for a huge mask.
     pub fn counted(self) -> Result<Area, InputError> {
-        Ok(Area { pixels: Some(self.mask.count_nonzero()?), ..self })
+        Ok(Area { pixels: Some(self.mask.count(|value| value != 0.0)?), ..self })
     }
 
     /// The grid without what lies outside. None of its own scores may look like a hole's.

@@ -92,9 +92,9 @@ impl Raster {
         Ok(self.opened()?.source.values.nodata().has_value(value))
     }
 
-    /// How many pixels of a layer of one band have data other than 0. Of blocks that are stored as the same bytes only one is
+    /// How many pixels of a layer of one band have data that `counts`. Of blocks that are stored as the same bytes only one is
     /// read, and if that leaves too many pixels, evenly spaced parts stand for the others.
-    pub(crate) fn count_nonzero(&self) -> Result<u64, InputError> {
+    pub(crate) fn count(&self, counts: fn(f32) -> bool) -> Result<u64, InputError> {
         const SIDE: usize = 512;
         let (opened, extent) = (self.opened()?, self.header.extent());
         // The files of a mosaic may overlap.
@@ -116,7 +116,7 @@ impl Raster {
         let count = |&(part, repeats): &(Rect, usize)| {
             let mut pixels = Pixels::default();
             opened.read(part, &mut pixels)?;
-            let inside = pixels.values.iter().zip(pixels.valid).filter(|&(&value, is_valid)| is_valid && value != 0.0);
+            let inside = pixels.values.iter().zip(pixels.valid).filter(|&(&value, is_valid)| is_valid && counts(value));
             Ok::<_, InputError>((inside.count() * repeats) as u64)
         };
         Ok(side_by_side(&Vec::from_iter(commonest.iter().copied().chain(sample)), READERS, count)?.into_iter().sum())

@@ -215,7 +215,7 @@ fn has_in_its_head(place: &Place, wanted: &[u8]) -> Result<bool, InputError> {
 }
 
 /// Tells a file that makes no sense from storage that fails.
-fn unless_invalid<T>(outcome: Result<T, InputError>) -> Result<Option<T>, InputError> {
+pub(super) fn unless_invalid<T>(outcome: Result<T, InputError>) -> Result<Option<T>, InputError> {
     match outcome {
         Err(fault @ (InputError::Unreadable(_) | InputError::Changed(_))) => Err(fault),
         found => Ok(found.ok()),

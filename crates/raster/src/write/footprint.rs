@@ -1,0 +1,49 @@
+//! How much ground a map has labels for, so that a trial on a small area does not take its place unasked.
+
+use seamline_io::access;
+use seamline_model::InputError;
+use seamline_store::Place;
+
+use super::refusals::unless_invalid;
+use crate::{Header, Raster};
+
+/// A grid, and how much of it a map covers.
+#[derive(Clone, Copy)]
+pub struct Footprint {
+    /// The grid's height, its width and its transform.
+    pub frame: (u64, u64, Option<[f64; 6]>),
+    /// The pixels that are covered.
+    pub pixels: u64,
+}
+
+impl Footprint {
+    /// That of a raster of which nothing is recorded. It errs on the small side, since a large one is only sampled.
+    pub fn measure(place: &Place) -> Result<Option<Footprint>, InputError> {
+        let measure = || {
+            let raster = Raster::describe(&place.to_string())?;
+            let (Header { height, width, georef, .. }, pixels) = (&raster.header, raster.count(|it| !it.is_nan())?);
+            Ok(Footprint { frame: (*height, *width, georef.transform), pixels: pixels - pixels / 10 })
+        };
+        unless_invalid(access::inspect_output(measure))
+    }
+
+    /// Whether it covers less ground than another, on a grid that may overlap that one's.
+    pub fn is_less_than(&self, other: &Footprint) -> bool {
+        let (Some((own, own_pixel)), Some((others, others_pixel))) = (self.ground(), other.ground()) else {
+            return self.pixels < other.pixels;
+        };
+        let overlaps = own.iter().zip(others).all(|(a, b)| a[0] < b[1] && b[0] < a[1]);
+        // On another grid, the same outline takes in a few pixels more or fewer.
+        let margin = if self.frame == other.frame { 1.0 } else { 0.9 };
+        overlaps && self.pixels as f64 * own_pixel < margin * other.pixels as f64 * others_pixel
+    }
+
+    /// The grid's limits along both axes, and the area of a pixel.
+    fn ground(&self) -> Option<([[f64; 2]; 2], f64)> {
+        let (height, width, [x, a, b, y, d, e]) = (self.frame.0 as f64, self.frame.1 as f64, self.frame.2?);
+        let limits = [(x, a * width, b * height), (y, d * width, e * height)].map(|(start, across, down)| {
+            [start + across.min(0.0) + down.min(0.0), start + across.max(0.0) + down.max(0.0)]
+        });
+        Some((limits, (a * e - b * d).abs()))
+    }
+}

@@ -7,7 +7,7 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 - A failed deletion inside a batch of Azure's is not repeated.
 - In a store, a Python result's picture in a notebook shows whatever map is there now. `weights=result` checks the file, and then passes its name.
-- A restore in a store puts `.msk` in place after the map. An update may keep overviews that another program has rewritten.
+- A restore in a store puts `.msk` in place after the map.
 - Two changed tests are weaker than they were. `test_only_the_pieces_with_new_pins_are_written[zarr]` would pass if every chunk were encoded again. Late requests to a new name, in a store that heeds only the conditions of puts, are tested for one `.tif` alone.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
 - `areas` of a `.png` without a legend counts no data as the class 255.

@@ -41,7 +41,7 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 |---|---|---|
 | Speed | A nearly blank raster that stores its blank blocks is [read up to a few times over](bugs/L1-an-empty-sample.md) by one thread before its job | 27 s with tiles and 94 s with strips, against 0.5 s, for one small site in 50,000 pixels a side. Taken on a busy machine, and not repeated here |
 | Speed | With a store, a submission [waits until its upload is copied there](bugs/K2-R1-an-upload-confirmed-before-it-was-stored.md). After about a minute, the command must be repeated under its key | Not measured |
-| Speed | An update of a Zarr on a disk [copies all its chunks](bugs/V2-an-edit-through-a-link.md), and the two versions take the room of two | Not measured |
+| Speed | An update of a `.vrt`, or of a Zarr on a disk, [copies all its pieces or chunks](bugs/V2-an-edit-through-a-link.md), and the two versions take the room of two | Not measured |
 | Speed | The first update of an older map of byte scores [solves every tile again](bugs/V8-bytes-with-a-new-scale.md) | Not measured |
 | Speed | A file [on tmpfs](bugs/D1-an-edit-through-a-memory-map.md), or on [a server that names no version](bugs/D2-a-server-that-names-no-version.md), is read whole at each opening. From such a server, a Zarr or a file of over 1 GiB is refused | Not measured |
 | Speed | A replaced Zarr in a store has [twice the objects](bugs/P4-an-open-reader-got-nodata.md), and takes one more request for each chunk | Not measured |

@@ -168,6 +168,17 @@ def updates() -> Any:
     return {"command": lines[0]} | {name: [written(line, name) for line in lines] for name in names}
 
 
+def holes() -> Any:
+    """A map with a proof, of which some pixels have no data."""
+    with rasterio.open("inputs/features.tif") as source:
+        values, profile = source.read().astype(np.float32), source.profile | {"dtype": "float32"}
+    values[:, 10:80, 30:90] = np.nan
+    with rasterio.open("holes/scores.tif", "w", **profile) as file:
+        file.write(values)
+    line = "label holes/scores.tif --scores logits --tile 64"
+    return {"command": line, "holes/map.tif": written(line, "holes/map.tif")}
+
+
 def predict() -> Any:
     import onnx.parser
 
@@ -424,7 +435,7 @@ def merged() -> Any:
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
     parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
-        RELEASE, [own_etcd, versions, updates, store]
+        RELEASE, [own_etcd, versions, updates, holes, store]
     )
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)

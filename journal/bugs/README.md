@@ -448,6 +448,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A Zarr that xarray had saved again was "on another grid"](P19-a-zarr-saved-again.md)
 - [P20: The run after a killed writer deleted the last map that anybody had seen](P20-the-last-map-after-a-killed-writer.md)
 - [P21: Whatever lay in an expired version's folder was deleted](P21-an-edit-after-the-expiry.md)
+- [P22: An update kept overviews that another program had rewritten](P22-rewritten-overviews.md)
 - [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
 - [A recovery went on past a survivor that it could not read](Q21-a-survivor-that-could-not-be-read.md)

@@ -8,8 +8,8 @@
 
 **The fix.** Files in OUT are copied. Only a proof's sections, which no other program opens, are still linked.
 
-**Still open.** The versions of a `.vrt` share their pieces, so an edit of a piece's own file reaches both. To copy them would take away the one format whose update does not grow with the map. The test's case for it is expected to fail.
+**The same for a `.vrt`.** Its versions shared their pieces, so an edit of a piece's own file reached both. An update now copies those too. Read-only pieces would stop neither root nor a store. A spare copy of each piece, made only once, would have left a restore to guess which version an edit was meant for. Neither was built. Versions that an earlier release has updated go on sharing until the next update.
 
 **Test.** `test_an_edit_of_an_updated_map_leaves_its_parent_alone`.
 
-**Cost.** An update of a Zarr on a disk copies all its chunks, as it did in a store, and the two versions take the room of two.
+**Cost.** An update of a Zarr on a disk copies all its chunks, as it did in a store, and the two versions take the room of two. So it is with the pieces of a `.vrt`: S3 and Google copy each by one request, and in Azure they pass through the publisher.

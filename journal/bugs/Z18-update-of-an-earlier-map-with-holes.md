@@ -10,6 +10,8 @@ Without the statistics the update works, but its digest differs from that of the
 
 **Likeliest fix.** Mark the new digest in the `Index`, as `hashes_logits` is. Without the mark, take the census as before, and count the parent as outdated.
 
-**Test.** None yet, since it needs the earlier program.
+**Test.** `test_an_earlier_releases_map_with_holes_is_updated_like_a_new_one`, on a map that the program of 781373ca has made.
 
-**Open.** No fix has been tried yet.
+**Fixed.** `hashes_logits` came with the new digest, and serves as its mark: a new one would have been missing in maps that already have that digest. Without it the census leaves the holes out, and the update first adds their part to the parent's digest. To count the parent as outdated would not have mended the sum.
+
+**Cost.** The first update of such a map reads all its labels, and reports the completed digest as its parent's.

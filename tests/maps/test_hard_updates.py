@@ -10,6 +10,7 @@ import rasterio
 import xarray
 import zarr
 
+import corpus
 import jobs
 import rasters
 
@@ -48,7 +49,7 @@ def test_an_update_sees_that_the_same_bytes_have_another_scale():
     assert done["bound"] >= rasters.run(*command, "-o", "fresh.tif")["score"]
 
 
-@pytest.mark.parametrize("ending", ["zarr", pytest.param("vrt", marks=pytest.mark.known_bug("V2"))])
+@pytest.mark.parametrize("ending", ["zarr", "vrt"])
 def test_an_edit_of_an_updated_map_leaves_its_parent_alone(ending):
     rasters.run(*(command := job(output := f"map.{ending}")))
     first = rasters.read(output)
@@ -107,6 +108,19 @@ def test_a_class_overrules_the_least_area_of_a_group_that_has_no_other():
     assert rasters.run(*with_legend(), "--min-area", "trees=5000")["merged_pixels"] > 0
     assert "two areas" in rasters.refusal(*with_legend(), "--min-area", "oak=0,0=5000")
     assert "no commas" in rasters.refusal(*with_legend(), "--min-area", "oak=5,000")
+
+
+@pytest.mark.parametrize("has_statistics", [True, False])
+def test_an_earlier_releases_map_with_holes_is_updated_like_a_new_one(has_statistics):
+    command = *corpus.unpack("0.4.0", "holes", Path.cwd())["command"].split(), "-o"
+    if has_statistics:
+        with rasterio.open("holes/map.tif", "r+", IGNORE_COG_LAYOUT_BREAK="YES") as raster:
+            raster.update_stats()
+    rasters.run(*command, "new.tif")
+    with rasterio.open("new.tif") as raster:
+        pins = rasters.write("pins.tif", np.ones((20, 20), np.uint8), transform=raster.transform, crs=raster.crs)
+    old, new = (rasters.run(*command, it, "--pins", pins, "--update") for it in ("holes/map.tif", "new.tif"))
+    assert (rasters.read("holes/map.tif") == rasters.read("new.tif")).all() and old["digest"] == new["digest"]
 
 
 def test_a_rule_on_a_group_is_refused():

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -96,16 +97,44 @@ def test_only_the_pieces_with_new_pins_are_written(ending):
     rasters.run("label", "logits.tif", "-o", output, *LOGITS)
 
     def pieces():
-        return {
-            it.stat().st_ino if ending == "vrt" else (it, it.read_bytes())
-            for it in Path().glob("map.vrt.pieces/*/*.tif" if ending == "vrt" else "map.zarr/labels/[0-9]*")
-        }
+        if ending == "zarr":
+            return list(Path(output).glob("labels/[0-9]*"))
+        with rasterio.open(output) as index:
+            return [Path(it) for it in index.files[1:]]
 
-    old = pieces()
+    # No reader heeds gzip's time, and a chunk that is encoded again loses it.
+    for chunk in pieces() * (ending == "zarr"):
+        chunk.write_bytes(chunk.read_bytes()[:4] + b"mark" + chunk.read_bytes()[8:])
+    old = {it.read_bytes() for it in pieces()}
     pins[200:300, 200:250] = 4
     rasters.write("pins.tif", pins)
     assert update("logits.tif", output, logits, *LOGITS, "--pins", "pins.tif")["changed_tiles"] == 2
-    assert (read(output)[200:300, 200:250] == 4).all() and len(pieces() - old) == 1
+    assert (read(output)[200:300, 200:250] == 4).all()
+    assert len(old) > 1 and sum(it.read_bytes() not in old for it in pieces()) == 1
+
+
+@pytest.mark.parametrize("ending", ["tif", "vrt"])
+def test_overviews_that_another_program_has_rewritten_are_not_kept(ending):
+    logits, output = rasters.speckled(3, *SIZE)[1], f"map.{ending}"
+    rasters.write("logits.tif", logits)
+    for name in output, f"control.{ending}":
+        rasters.run("label", "logits.tif", "-o", name, *LOGITS)
+    edited = next(Path().glob("map.vrt.pieces/*/0-1024.tif"), Path(output))
+    with rasterio.open(edited) as raster:
+        block, side = "0_0" if ending == "vrt" else "1_0", raster.block_shapes[0][0]
+        start = int(raster.get_tag_item(f"BLOCK_OFFSET_{block}", "TIFF", bidx=1, ovr=0))
+    with edited.open("r+b") as file:
+        file.seek(start), file.write(zlib.compress(bytes(side * side)))
+
+    def overview(name):
+        with rasterio.open(name) as raster:
+            return read(raster.files[-1] if ending == "vrt" else name, 0)
+
+    assert (overview(output) != overview(f"control.{ending}")).any()
+    pins = rasters.write("pins.tif", np.full((9, 9), 4, np.uint8))
+    for name in output, f"control.{ending}":
+        update("logits.tif", name, logits, *LOGITS, "--pins", pins)
+    assert (overview(output) == overview(f"control.{ending}")).all()
 
 
 def test_pins_that_are_undone_are_named():
@@ -255,7 +284,7 @@ def test_a_version_that_was_brought_back_can_be_updated():
     for left in (0, 1030, 140, 1160, 270, 400):
         array[:, :30, left : left + 30] = logits[:, :30, left : left + 30] = logits[::-1, :30, left : left + 30].copy()
         update("logits.zarr", "map.vrt", logits, *LOGITS)
-    assert len(list(Path("map.vrt.pieces").glob("*/*.tif"))) == 3
+    assert len(list(Path("map.vrt.pieces").glob("*/*.tif"))) == 2 * 2
     jobs.succeed("versions", "map.vrt", "--restore", 6)
     assert update("logits.zarr", "map.vrt", logits, *LOGITS)["changed_tiles"] == 1
     shutil.rmtree(".seamline/map.vrt/extras")

@@ -11,7 +11,7 @@ import rasterio.shutil
 import jobs
 import rasters
 import stores
-from bucket import error
+from bucket import as_minio, as_seaweedfs, error
 from outputs import nights_shown
 from writers import BYTES, holds, run
 
@@ -193,3 +193,20 @@ def test_overviews_of_over_a_gibibyte_come_back_too(disk, nights):
         assert (disk.path / "map.vrt.ovr").stat().st_size == size
     finally:
         shutil.rmtree(disk.path)
+
+
+@pytest.mark.parametrize("habit", [as_minio, as_seaweedfs])
+def test_an_updated_index_in_a_store_has_pieces_of_its_own(store, habit, tmp_path):
+    store.bucket.meddle = habit
+    scores = rasters.write(tmp_path / "wide.tif", rasters.speckled(1, 12, 2300)[1])
+    job = "label", scores, *rasters.LOGITS, "-o", store.url("map.vrt")
+    jobs.output_of(store.run(*job))
+    first, old = rasters.read(store.now() / "map.vrt"), [it for it in store.files() if ".pieces/" in it]
+    pins = rasters.write(tmp_path / "pins.tif", np.ones((5, 5), np.uint8))
+    sent = set()
+    store.bucket.meddle = lambda it: (it.body and ".pieces/" in it.key and sent.add(it.key)) or habit(it)
+    jobs.output_of(store.run(*job, "--update", "--pins", pins))
+    assert len(sent) == (len(old) if habit is as_minio else 1)
+    for piece in old:
+        store.remove(piece)
+    assert (rasters.read(store.now() / "map.vrt") == first)[:, 1024:].all()

@@ -16,6 +16,9 @@ use crate::storage::{Detail, each};
 /// So many files are carried over at once in a store. Each is held whole meanwhile.
 const FILES_AT_ONCE: usize = 128;
 
+/// A piece may be large, and passes through in parts.
+const PIECES_AT_ONCE: usize = 16;
+
 /// A version, with the parts that lie in its folders.
 #[derive(Clone)]
 pub struct Parent {
@@ -103,25 +106,40 @@ impl Parent {
         each(self.log.storage.width(), names, read).map_err(|cause| self.unless_replaced(self.log.refused(cause)))
     }
 
-    /// Makes some contents those of its successor, which keeps each piece and extra that they have no part for. Extras are
+    /// Gives its successor copies of some pieces. If they were shared, an edit of one map would change the other.
+    pub fn copy_pieces(&self, names: impl Iterator<Item = String>, draft: &Draft) -> Result<Vec<Part>, OutputError> {
+        let (storage, failed) = (&self.log.storage, |cause| self.log.failed(cause));
+        let with_source = |name: String| {
+            let (source, size) = (self.find(Area::Pieces, &name)?, self.parts[Area::Pieces as usize][&name].1);
+            Some((Part::InPlace(Area::Pieces, name), source, size))
+        };
+        let pieces = Vec::from_iter(names.filter_map(with_source));
+        pieces.iter().take(1).try_for_each(|(part, ..)| draft.make_room_for(part))?;
+        let unless_copied = |&piece @ (part, source, size): &&(Part, Place, u64)| {
+            Ok((!storage.copy(source, &draft.place_of(part), *size)?).then(|| piece.clone()))
+        };
+        let left = each(storage.width().min(FILES_AT_ONCE), &pieces, unless_copied).map_err(failed)?;
+        let relay =
+            |(part, source, size): &(Part, Place, u64)| Ok(draft.put(part, &mut storage.open(source, *size)?, *size));
+        let relayed = each(storage.width().min(PIECES_AT_ONCE), left.into_iter().flatten(), relay).map_err(failed)?;
+        relayed.into_iter().collect::<Result<(), _>>()?;
+        Ok(pieces.into_iter().map(|(part, ..)| part).collect())
+    }
+
+    /// Makes some contents those of its successor, which keeps each extra that they have no part for. Extras are
     /// copied out of a folder that is mostly outdated, so that it can go.
     pub fn bequeath(&self, draft: &Draft, contents: &mut Contents) -> Result<(), OutputError> {
         let own = std::collections::HashSet::<_>::from_iter(contents.parts.clone());
         let mut kept = vec![(Vec::new(), 0); self.version.folders.len()];
-        for area in [Area::Pieces, Area::Extras] {
-            for (name, &(folder, size)) in &self.parts[area as usize] {
-                if !own.contains(&Part::InPlace(area, name.clone())) {
-                    kept[folder].0.push(name);
-                    kept[folder].1 += size;
-                }
+        for (name, &(folder, size)) in &self.parts[Area::Extras as usize] {
+            if !own.contains(&Part::InPlace(Area::Extras, name.clone())) {
+                kept[folder].0.push(name);
+                kept[folder].1 += size;
             }
         }
         let mut copied = Vec::new();
         for (folder, (names, bytes)) in self.version.folders.iter().zip(kept) {
-            if folder.area == Area::Extras
-                && 4 * bytes < 3 * folder.bytes
-                && bytes < folder.bytes.div_ceil(2).max(1 << 20)
-            {
+            if 4 * bytes < 3 * folder.bytes && bytes < folder.bytes.div_ceil(2).max(1 << 20) {
                 let place = self.log.place_of(folder);
                 copied.extend(
                     names.into_iter().map(|name| (Part::InPlace(Area::Extras, name.clone()), place.join(name))),

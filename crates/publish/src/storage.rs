@@ -168,6 +168,11 @@ pub(crate) trait Storage: Send + Sync {
         false
     }
 
+    /// Has the storage itself copy a file of this size to a part, if it can. Says whether it has confirmed that.
+    fn copy(&self, _file: &Place, _part: &Place, _size: u64) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Makes those links durable that lie in one folder with this part.
     fn sync_links(&self, _part: &Place) -> io::Result<()> {
         Ok(())

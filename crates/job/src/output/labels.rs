@@ -63,7 +63,12 @@ impl PublishedLabels {
 /// statistics, all its labels are read to find out. `total` is that of its proof.
 pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threads: usize) -> Result<(), OutputError> {
     let proved = index.digests().map(|[_, it]| (it, total.pixels));
-    let finds_them = |read: Option<Reader>| read.and_then(|read| census(&read, index, threads)) == proved;
+    let digest: TileDigest = match index {
+        _ if !index.map.min_pixels.is_empty() => |rect, labels, _| digest_of(rect, labels),
+        _ if index.digests_holes() => digest_with_holes,
+        _ => digest_without_holes,
+    };
+    let finds_them = |read: Option<Reader>| read.and_then(|read| census(&read, index, digest, threads)) == proved;
     // An update reads and keeps the blocks as we wrote them, so the same labels in another layout will not do.
     if parent.is_as_written()? || (finds_them(any_reader(parent, index)) && finds_them(own_reader(parent, index))) {
         return Ok(());
@@ -73,6 +78,32 @@ pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threa
          give corrections as --pins, and leave out --update once. What is there is then kept as a version",
         parent.log.place()
     ))))
+}
+
+/// What must be added to a map's digest for that to cover its holes.
+pub(crate) fn missing_digest(
+    parent: &Parent,
+    index: &Index,
+    total: Total,
+    threads: usize,
+) -> Result<Digest, OutputError> {
+    if index.digests_holes() || total.pixels == index.shape.pixels() {
+        return Ok(Digest::default());
+    }
+    let of_holes: TileDigest = |rect, labels, hole| {
+        digest_with_holes(rect, labels, hole)
+            .merge(Digest(digest_without_holes(rect, labels, hole).0.map(u128::wrapping_neg)))
+    };
+    let found = own_reader(parent, index).and_then(|read| census(&read, index, of_holes, threads));
+    let unread = || parent.unless_replaced(parent.log.failed(io::Error::other("its labels cannot be read")));
+    Ok(found.ok_or_else(unread)?.0)
+}
+
+/// Takes a tile, its labels, and the one that stands for no data.
+type TileDigest = fn(Rect, &[Label], Option<Label>) -> Digest;
+
+fn digest_without_holes(tile: Rect, labels: &[Label], hole: Option<Label>) -> Digest {
+    digest_of(tile, &Vec::from_iter(labels.iter().map(|&label| if Some(label) == hole { 0 } else { label })))
 }
 
 /// Gives the labels of each of some rectangles.
@@ -102,15 +133,12 @@ fn any_reader(parent: &Parent, index: &Index) -> Option<Reader> {
 }
 
 /// The digest of the labels that a reader finds, and how many pixels have one.
-fn census(read: &Reader, index: &Index, threads: usize) -> Option<(Digest, u64)> {
+fn census(read: &Reader, index: &Index, digest: TileDigest, threads: usize) -> Option<(Digest, u64)> {
     const SIDE_MAX: usize = 4096;
     let (tiling, hole, side) = (index.tiling(), index.map.hole(index.shape.labels), index.section_side.min(SIDE_MAX));
     let add = |a: (Digest, u64), b: (Digest, u64)| (a.0.merge(b.0), a.1 + b.1);
     let of_tile = |(&rect, labels): (&Rect, Vec<Label>)| {
-        let pixels = pixels_with_data(&labels, hole);
-        let is_merged = !index.map.min_pixels.is_empty();
-        let digest = if is_merged { digest_of(rect, &labels) } else { digest_with_holes(rect, &labels, hole) };
-        (digest, u64::from(pixels))
+        (digest(rect, &labels, hole), u64::from(pixels_with_data(&labels, hole)))
     };
     let of_square = |&square: &Rect| {
         let rects = Vec::from_iter(tiles_of(tiling, square).map(|tile| tiling.rect(tile)));

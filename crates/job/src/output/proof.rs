@@ -115,6 +115,11 @@ impl Index {
         Some([proved?, written?])
     }
 
+    /// Whether the digest of the labels that were proved says where the holes are. One release brought both.
+    pub fn digests_holes(&self) -> bool {
+        self.hashes_logits
+    }
+
     pub fn tiling(&self) -> Tiling {
         Tiling::new(self.shape, self.config.tile).expect("a job has had these tiles")
     }

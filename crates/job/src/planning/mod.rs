@@ -15,7 +15,7 @@ use seamline_publish::{Area, Parent};
 use seamline_raster::{Stamps, section_name, side_by_side, together};
 
 use crate::model::{InputLayer, Packed, Role};
-use crate::output::{INDEX, Index, PublishedLabels, RESULT, check_unedited};
+use crate::output::{INDEX, Index, PublishedLabels, RESULT, check_unedited, missing_digest};
 use crate::update::{Plan, TileSet, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
 
@@ -86,6 +86,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     if !is_as_written? {
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;
     }
+
+    let digest = digest.merge(missing_digest(&parent, &index, proof.total(&TileSet::default()), threads)?);
 
     let layers = layers?;
     let all = || (0..tiling.tiles()).map(TileId);

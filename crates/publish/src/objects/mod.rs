@@ -349,6 +349,17 @@ impl Storage for Objects {
         )
     }
 
+    fn copy(&self, file: &Place, part: &Place, size: u64) -> io::Result<bool> {
+        let copied = if self.copies(size)? {
+            self.bucket.copy(file, part, None)
+        } else if self.bucket.can_copy(part, size) && self.copies_by_uploads() {
+            self.bucket.copy_by_upload(file, part)
+        } else {
+            Ok(None)
+        };
+        Ok(unless_unconfirmed(copied)?.is_some())
+    }
+
     fn sign(&self, DraftId { claim, .. }: DraftId, content: Bytes) -> Bytes {
         let signature = claim.log.wrapping_add(claim.number as u32);
         let mut signed = Vec::from(content);

@@ -179,6 +179,13 @@ impl PublishedMap {
     /// Writes the next version's own parts, and says what is to be committed. That has yet to [inherit](Parent::bequeath).
     pub fn revise(&self, map: &MapDraft, edit: Edit, provenance: &Provenance) -> Result<Contents, OutputError> {
         let (MapDraft { output, draft, .. }, product) = (map, &self.output.product);
+        let mut rects = edit.rects.to_vec();
+        // A program that has left the labels alone may still have rewritten the overviews.
+        if output.format != Format::Zarr && !self.parent.as_ref().map_or(Ok(true), Parent::is_as_written)? {
+            rects
+                .extend(product.pieces().into_iter().filter(|&it| output.format == Format::Tiff || self.has_piece(it)));
+        }
+        let edit = Edit { rects: &rects, ..edit };
         let blocks = blocks_touching(edit.rects.iter().copied(), self.block_side());
         let mut parts = Vec::new();
         if output.format == Format::Zarr {
@@ -201,19 +208,21 @@ impl PublishedMap {
                 draft.make_room_for(&part)?;
                 map.put_cog(&part, &cog, &Provenance::new()).map(|()| part)
             })?;
-            let folder_of = |piece: Rect| match own.contains(&piece) {
-                true => Some((piece, draft.path_of_pieces())),
-                false => {
-                    let folder = self.parent.as_ref()?.find(Area::Pieces, &vrt::piece_name(piece))?.parent();
-                    Some((piece, format!("{}/{}", folder.parent().file_name(), folder.file_name())))
-                }
-            };
-            let index =
-                vrt::index(product, &Vec::from_iter(product.pieces().into_iter().filter_map(folder_of)), provenance);
+            let pieces =
+                Vec::from_iter(product.pieces().into_iter().filter(|it| own.contains(it) || self.has_piece(*it)));
+            if let Some(parent) = &self.parent {
+                let others = pieces.iter().filter(|piece| !own.contains(piece));
+                parts.extend(parent.copy_pieces(others.map(|&piece| vrt::piece_name(piece)), draft)?);
+            }
+            let index = vrt::index(product, &pieces, &draft.path_of_pieces(), provenance);
             draft.put(&Part::File, &mut index.as_bytes(), index.len() as u64)?;
         }
         parts.push(Part::File);
         Ok(map.contents(parts, provenance))
+    }
+
+    fn has_piece(&self, piece: Rect) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.find(Area::Pieces, &vrt::piece_name(piece)).is_some())
     }
 
     fn revise_chunks(&self, map: &MapDraft, blocks: &[Rect], edit: Edit) -> Result<Vec<Part>, OutputError> {

@@ -148,7 +148,7 @@ impl Cluster {
     }
 
     fn share(&self, job: String, add: Vec<String>, remove: Vec<String>) -> PyResult<Call> {
-        let change = seamline_node::api::ShareRequest { add, remove };
+        let change = seamline_node::api::ShareRequest { add, remove, revision: None };
         self.call(move |client, _| Ok(client.share(client.find(&job)?, &change)?))
     }
 

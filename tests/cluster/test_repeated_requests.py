@@ -133,3 +133,13 @@ def test_no_time_of_day_makes_a_job_older_or_younger(folders, nodes, client, mon
     cluster.follow("mosaic:8x8").job()
     assert not forget("30d") and len(cluster.jobs()) == 1
     assert "forgot" in rig.until(lambda: forget("1s"), "the job to be a second old")
+
+
+@pytest.mark.parametrize("late, later", [("add", "remove"), ("remove", "add")])
+def test_a_change_of_sharing_that_arrives_late_undoes_no_later_one(ask, order, late, later):
+    path = f"jobs/{finished(ask, 'alice', order)}"
+    first = {late: ["bob"], "revision": ask("alice", "GET", path)[1]["share_revision"]}
+    assert [ask("alice", "POST", f"{path}/share", first)[0] for _ in range(2)] == [200, 200]
+    wanted = ask("alice", "POST", f"{path}/share", {later: ["bob"]})[1]["shared_with"]
+    assert ask("alice", "POST", f"{path}/share", first)[0] == 410
+    assert ask("alice", "GET", path)[1]["shared_with"] == wanted

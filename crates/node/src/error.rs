@@ -29,7 +29,7 @@ pub enum Error {
     /// The job has saved no answer.
     #[error("{0}")]
     NothingSaved(String),
-    /// A better round has replaced the one that was being fetched.
+    /// A better round has replaced the one that was being fetched, or a later revision that of a change of sharing.
     #[error("{0}")]
     Superseded(String),
     /// Not now, or not from this node. The request may have taken effect, and is safe to repeat.

@@ -102,6 +102,15 @@ impl Service {
         let withdrawn = change.remove.iter().filter(|name| *name == EVERYBODY || check_user_name(name).is_ok());
         let wanted =
             SharingChange { revision: status.sharing.revision + 1, users, withdrawn: withdrawn.cloned().collect() };
+        if change.revision.is_some_and(|known| known != status.sharing.revision) {
+            return match (status.confirmed, status.sharing.reflects(&wanted)) {
+                (false, _) => Err(self.unconfirmed().await),
+                (true, true) => Ok(status.into()),
+                (true, false) => Err(Error::Superseded(format!(
+                    "the sharing of job {job} has changed since this request began, and was left as it is"
+                ))),
+            };
+        }
         let status = self.set_sharing(job, wanted.clone()).await?;
         if !status.sharing.reflects(&wanted) {
             return Err(Error::Unavailable(format!("the sharing of job {job} was changed meanwhile; ask again")));
@@ -126,7 +135,7 @@ impl ShareRequest {
     /// What is left to do for a submission that names these users. It may be a late repeat, so it undoes no withdrawal.
     pub(crate) fn of_submission(names: &[String], sharing: &Sharing) -> ShareRequest {
         let is_new = |name: &&String| !sharing.users.contains(*name) && !sharing.may_have_withdrawn(name);
-        ShareRequest { add: names.iter().filter(is_new).cloned().collect(), remove: Vec::new() }
+        ShareRequest { add: names.iter().filter(is_new).cloned().collect(), ..ShareRequest::default() }
     }
 
     pub(crate) fn applied_to(&self, users: &BTreeSet<String>) -> Result<BTreeSet<String>, Error> {

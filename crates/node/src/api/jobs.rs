@@ -115,6 +115,11 @@ pub struct ShareRequest {
     pub add: Vec<String>,
     /// Those who may not any longer, or `*` for all. They are removed first.
     pub remove: Vec<String>,
+    // Absent by default, since it takes a request of its own to learn. Give it if the request may be repeated. There is
+    // no gain in time to measure. See journal/bugs/U203-a-late-share.md.
+    /// Change nothing unless this is still the job's `share_revision`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u32>,
 }
 
 /// Where a job's model is.
@@ -169,6 +174,9 @@ pub struct JobView {
     /// The users whom it is shared with, or `*` for all.
     #[serde(default)]
     pub shared_with: Vec<String>,
+    /// It rises with every change of those.
+    #[serde(default)]
+    pub share_revision: Option<u32>,
     /// Its priority: `low`, `normal` or `high`.
     #[schema(value_type = String)]
     pub priority: Priority,
@@ -268,6 +276,7 @@ impl From<JobStatus> for JobView {
             description: serde_json::from_slice(&status.description).unwrap_or_default(),
             user: status.claim.user.clone(),
             shared_with: status.sharing.users.iter().cloned().collect(),
+            share_revision: Some(status.sharing.revision),
             priority: status.claim.priority,
             state,
             reason,

@@ -91,14 +91,16 @@ async function refresh() {
   const [node, nodes, user] = await Promise.all([get("node", { signal: AbortSignal.timeout(5000) }), get("nodes"), get("session")]);
   me = user.name;
   showLogin(false);
-  // Without a leader, a node still knows its jobs and why they wait.
+  // Without a leader, a node shows its jobs only to the first operator. The others are told why.
+  let refusal = [];
+  const asBefore = (error) => ((refusal = error.kind ? [`Paused: ${error.message}`] : []), jobs);
   const listOf = (path) => get(path).catch(() => []);
-  const [known, usage, resources] = await Promise.all([get("jobs").catch(() => jobs), listOf("usage"), listOf("resources")]);
+  const [known, usage, resources] = await Promise.all([get("jobs").catch(asBefore), listOf("usage"), listOf("resources")]);
   jobs = known;
   const up = node.has_leader ? `${node.nodes_up} of ${nodes.length} nodes are up` : "no leader is in reach";
   part("summary").textContent = `${up} · as seen from ${node.name}`;
   const reasons = new Set(jobs.filter((job) => job.state === "paused").map((job) => `Paused: ${job.reason}`));
-  raiseAlarm(reasons.size || node.has_leader ? [...reasons] : ["This node hears from no leader. What it shows may be old."]);
+  raiseAlarm(reasons.size || node.has_leader ? [...reasons] : ["This node hears from no leader. What it shows may be old.", ...refusal]);
   showMachines(part("machines"), nodes, usage, resources);
   await showJob();
 }

@@ -178,7 +178,6 @@ def test_a_node_that_is_cut_off_does_not_go_by_a_share_that_has_been_withdrawn(r
         )
 
 
-@pytest.mark.known_bug("Q33", certain=False)
 def test_a_node_that_is_cut_off_shows_a_revoked_viewer_nothing(relayed):
     cluster = relayed("abcd")
     token, leader = users.add(cluster, "leaver", "--role", "viewer"), cluster.leader()
@@ -187,6 +186,24 @@ def test_a_node_that_is_cut_off_shows_a_revoked_viewer_nothing(relayed):
     cluster.partition(apart)
     rig.until(lambda: call(cluster, leader, "DELETE", "users/leaver", seconds=30)[0] == 200, "the revocation")
     assert call(cluster, apart, "GET", f"jobs/{job}", token=token, seconds=30)[0] != 200
+    assert call(cluster, apart, "POST", f"jobs/{job}/rounds/1/tiles", [0], token=token, seconds=30)[0] == 503
+    for path in ("jobs", f"jobs/{job}/progress", f"jobs/{job}/events"):
+        text = users.ask(cluster.nodes()[apart]["address"], token, "GET", path, seconds=30)[1]
+        assert b"leader" in text and b"round" not in text, path
+
+
+def test_a_user_is_told_of_a_pause_without_a_quorum_and_follows_the_job_on(up, tmp_path):
+    cluster = up(3)
+    (cluster.folder / "ada").write_text(users.add(cluster, "ada"))
+    model = (rig.write_frustrated(tmp_path, 64, seed=1), "--tile", 16, *ENDLESS)
+    job = rig.succeed("label", *model, "--detach", *login(cluster, "ada")).strip()
+    cluster.clients.append(watcher := rig.Client(None, job, *login(cluster, "ada"), goal="watch"))
+    watcher.advance(2)
+    cluster.kill("n2", "n3")
+    assert users.within(30, lambda: any("no leader" in event["reason"] for event in watcher.seen("paused")))
+    cluster.start("n2", "n3")
+    watcher.advance(2)
+    assert watcher.seen("resumed")
 
 
 def test_the_reason_why_a_job_waits_names_nobody_elses(up):

@@ -88,6 +88,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             Ok(response) => Lines { response, buffer: Vec::new(), start: 0 },
             Err(error) => return Ok(Err(error)),
         };
+        let cut_off = || Error::Unavailable(format!("{node} is cut off from the leader"));
         let mut doubted = Instant::now();
         loop {
             let event = match lines.next().await {
@@ -96,8 +97,11 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             };
             match event["event"].as_str() {
                 // A timer sends these, so they go on though all else in the node has stopped.
-                Some("waiting") if nodes.ping(node).await.is_some() => continue,
-                Some("waiting") => return Ok(Err(Error::Unavailable(format!("{node} has stopped answering")))),
+                Some("waiting") => match nodes.ping(node).await {
+                    Some(view) if view.has_leader || !nodes.leave_if_cut_off(node, false).await => continue,
+                    Some(_) => return Ok(Err(cut_off())),
+                    None => return Ok(Err(Error::Unavailable(format!("{node} has stopped answering")))),
+                },
                 Some("broken") => return Ok(Err(Error::deserialize(&event["cause"]).unwrap_or_else(garbled))),
                 _ => self.failing = None,
             }
@@ -105,7 +109,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             let says_paused = event["event"] == "paused" || (self.position.paused && event["event"] == "progress");
             if says_paused || doubted.elapsed() > SECOND_OPINION_EVERY {
                 if nodes.leave_if_cut_off(node, says_paused).await {
-                    return Ok(Err(Error::Unavailable(format!("{node} is cut off from the leader"))));
+                    return Ok(Err(cut_off()));
                 }
                 doubted = Instant::now();
             }

@@ -9,8 +9,10 @@
 
 **Cause.** `Authorship::add_output` takes only the log's `current` and `replaced`, and `replaced` is cleared at the install. A map of 0.3.0 has no log at all, though the cluster knows its owner from the rows that the upgrade left (`unlogged::Ownership`).
 
-**Likeliest fix.** For a file under `kept/`, take the author of `State::previous`. For a name without a log, ask `Registry::rights_to_outputs`, and refuse one that was only another user's. Otherwise list both under "What this does not do".
+**A first fix** judged a kept file by the author of the previous version too. That left versions that were set aside, the maps of 0.3.0, and [the pieces of an earlier `.vrt`](U202-the-pieces-of-an-earlier-vrt.md).
 
-**Tests.** `test_a_kept_version_goes_by_its_own_job`. The second case has none yet. The corpus `outputs` would serve.
+**Fix.** A file's path tells which version or draft it is of, and the log tells who wrote that (`Log::authors_of`). Where the log does not know, the user must see the jobs of all its recent versions and the claim's author, and the rows that the upgrade left must name nobody else. Those rows have no jobs, so a map of 0.3.0 is an input for its owner alone. Others upload it, if they can read it.
 
-**Fixed.** A file among the kept versions goes by the author of the previous version too. The map of 0.3.0, and versions that were set aside earlier, are **still open**.
+**Tests.** `test_a_kept_version_goes_by_its_own_job`, `test_an_earlier_version_stays_private_however_many_shared_ones_follow`, `test_a_map_from_before_the_logs_is_no_other_users_input`.
+
+**Cost.** A few more reads of the log for a kept version.

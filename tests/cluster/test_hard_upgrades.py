@@ -11,6 +11,7 @@ import pytest
 import corpus
 import jobs
 import rig
+import users
 from test_stored_clusters import OldCluster, unpack  # noqa: F401
 from vouching import finish
 
@@ -81,6 +82,28 @@ def test_a_map_is_not_given_to_whoever_once_had_its_name():
         for name in "adas.tif", "adas.vrt", "adas.zarr", "bobs.tif", "bobs.zarr":
             job = jobs.events_of(jobs.output_of(submit(name[:3], name)))[0]["job"]
             assert end_of(cluster, job)["state"] == "done" and digest(name) == cluster.expected["owed.tif"]
+
+
+def test_a_map_from_before_the_logs_is_no_other_users_input():
+    def is_refused(user, name):
+        order = {"key": "k", "model": "mosaic:32x32", "reading": {"pins": str(next(maps.glob(name)))}}
+        ask = lambda: users.ask(
+            cluster.addresses()[0], (maps.parent / f"{user}.token").read_text().strip(), "POST", "check", order
+        )
+        return b"not shared with you" in rig.until(
+            lambda: (answer := ask())[0] not in (None, 503) and answer[1], "an answer"
+        )
+
+    with unpacked("outputs") as cluster:
+        maps = ROOT / "outputs/maps"
+        cluster.up(roots=())
+        for name in "adas.tif", "adas.vrt", "adas.vrt.pieces/*/*.tif", "adas.zarr", "bobs.tif", "bobs.zarr":
+            assert [user for user in ("ada", "bob") if not is_refused(user, name)] == [name[:3]], name
+        replacing = cluster.run_as(
+            "ada", "label", "mosaic:32x32,seed=4", "--detach", "--share", "bob", "-o", maps / "adas.tif"
+        )
+        assert end_of(cluster, jobs.events_of(jobs.output_of(replacing))[0]["job"])["state"] == "done"
+        assert is_refused("bob", ".seamline/adas.tif/kept/*/adas.tif") and not is_refused("bob", "adas.tif")
 
 
 def test_an_etcd_that_lacks_only_rounds_is_not_believed():

@@ -175,3 +175,23 @@ def test_no_error_quotes_a_pixel_of_anothers_map(cluster, root, tmp_path):
     order |= {"reading": {"annotations": str(folder / "map.tif")}}
     assert "has the annotation 2" in post(cluster, "ada", "estimate", order)[1]
     assert "not shared with you" in post(cluster, "bob", "estimate", order)[1]
+
+
+@pytest.mark.parametrize("name, first", [("a.tif", ".seamline/a.tif/kept/1-*/a.tif"), ("a.vrt", "*/*-1-*/*.tif")])
+def test_an_earlier_version_stays_private_however_many_shared_ones_follow(cluster, root, tmp_path, name, first):
+    def check(user, path):
+        return post(cluster, user, "check", {"key": "k", "model": str(path), "reading": AS_SCORES})
+
+    (folder := root / tmp_path.name).mkdir()
+    private = publish_for_ada(cluster, out := folder / name)
+    with out.open("ab") as edited:
+        edited.write(b"\n")
+    for number in range(3):
+        order = {"key": f"{out} {number}", "goal": "marginals", "model": str(folder / "scores.tiff"), "share": ["bob"]}
+        order |= {"reading": {"scores": "logits"}, "output": {"path": str(out), "overwrite": True}}
+        job = json.loads(post(cluster, "ada", "jobs", order)[1])["job"]
+        rig.until(lambda it=job: users.state(cluster, it) == "done", "Ada's next map")
+        assert "not shared with you" in check("bob", *folder.glob(first))[1]
+        assert check("bob", out)[0] == check("ada", *folder.glob(first))[0] == 200
+    post(cluster, "ada", f"jobs/{private}/share", {"add": ["bob"]})
+    assert check("bob", *folder.glob(first))[0] == 200

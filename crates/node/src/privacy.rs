@@ -47,7 +47,8 @@ impl Service {
 
     /// The user, unless they may read every output.
     pub fn reader(&self) -> Option<Reader> {
-        (!self.sees_all_jobs).then_some(Reader {})
+        let registry = self.registry.as_ref().filter(|_| !self.sees_all_jobs)?;
+        Some(Reader { unlogged: registry.unlogged_outputs(&self.user.name) })
     }
 
     /// A map that the cluster has published for a user is as private as the job that made it.

@@ -1,5 +1,6 @@
 //! From a client's request to the job that the protocol is given. On a cluster this runs in the node's child.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::api::{Description, Error, Input, JobId, JobRequest, JobView};
+use crate::unlogged::{Ownership, hashed_name};
 
 const NAME_CHARACTERS_MAX: usize = 80;
 
@@ -24,11 +26,16 @@ pub(crate) type Checked = (Submission, Vec<Bytes>);
 
 /// A user who does not see every job, and so may not read every output.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Reader {}
+pub(crate) struct Reader {
+    /// What the cluster has published before there were logs, by the hashes of the names.
+    pub unlogged: BTreeMap<u64, Ownership>,
+}
 
 impl Reader {
     fn authorship(self) -> Authorship {
-        Authorship::default()
+        Authorship::new(move |output, is_in_place| {
+            self.unlogged.get(&hashed_name(output)).map_or(Ok(None), |known| known.rival(output, is_in_place))
+        })
     }
 }
 

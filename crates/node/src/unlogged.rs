@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 
 use bytes::Bytes;
 use seamline_io::{OutputError, access};
 use seamline_model::InputError;
 use seamline_protocol::{JobId, JobStatus};
-use seamline_publish::Log;
+use seamline_publish::{Author, Log};
 use seamline_store::{Bucket, Cloud, Moment, Object, Place, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +17,9 @@ const READ_BYTES: u64 = 1 << 20;
 /// What the cluster remembers of one name, as it concerns one user.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ownership {
-    /// Whether it has ever published there for this user, and for another.
+    /// Whether it has ever published there for this user, and another for whom it has.
     pub was_own: bool,
-    was_anothers: bool,
+    other: Option<String>,
     /// The stamps of this user's files. A cluster that release 0.4.0 has converted knows none.
     stamps: Vec<u64>,
 }
@@ -35,17 +36,33 @@ impl Ownership {
                 _ => return None,
             };
             let (name, owner) = rest.split_once(' ')?;
-            Some((number(name)?, stamp, owner == user))
+            Some((number(name)?, stamp, owner))
         };
         let mut names = BTreeMap::<u64, Ownership>::new();
-        for (name, stamp, is_own) in rows.filter_map(parse) {
-            let ownership = names.entry(name).or_default();
+        for (name, stamp, owner) in rows.filter_map(parse) {
+            let (ownership, is_own) = (names.entry(name).or_default(), owner == user);
             ownership.was_own |= is_own;
-            ownership.was_anothers |= !is_own;
+            if !is_own {
+                ownership.other = Some(owner.into());
+            }
             ownership.stamps.extend(stamp.filter(|_| is_own));
         }
         names
     }
+
+    /// The other user whose map a file of this output may be. Only one that `is_in_place` can be told by its stamp.
+    pub fn rival(&self, output: &Path, is_in_place: bool) -> io::Result<Option<Author>> {
+        let Some(other) = &self.other else { return Ok(None) };
+        let map = || Log::read(output).and_then(|log| UnloggedMap::at(&log)).map_err(io::Error::other);
+        let is_own = self.was_own && is_in_place && map()?.is_some_and(|map| map.is_own(self));
+        Ok((!is_own).then(|| Author { user: Some(other.clone()), job: None }))
+    }
+}
+
+/// What the cluster calls an output, given its path without links.
+pub(crate) fn hashed_name(real: &Path) -> u64 {
+    let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 /// What a job of such a release has seen at its output when it was submitted. It is read from the job's description.
@@ -104,7 +121,7 @@ impl UnloggedMap {
 
     /// Whether the cluster has published it for the user. Without a stamp to go by, nobody else may have had its name.
     pub fn is_own(&self, ownership: &Ownership) -> bool {
-        let is_undisputed = ownership.was_own && !ownership.was_anothers;
+        let is_undisputed = ownership.was_own && ownership.other.is_none();
         match self.stamp {
             _ if ownership.stamps.is_empty() => is_undisputed,
             Some(stamp) => ownership.stamps.contains(&stamp),

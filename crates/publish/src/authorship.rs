@@ -8,47 +8,73 @@ use std::path::Path;
 use seamline_io::access;
 use seamline_store::Place;
 
-use crate::layout::HIDDEN;
-use crate::log::Log;
-use crate::state::Author;
+use crate::layout::{HIDDEN, number_in};
+use crate::log::{Event, Log};
+use crate::state::{Author, DraftId, Version};
 
-/// Collects the authors of many files. It lists each folder's logs once, and reads each log once.
-#[derive(Default)]
+/// Whose a file is of which the log knows nothing, given its output and whether it lies at OUT itself.
+type Unlogged = Box<dyn Fn(&Path, bool) -> io::Result<Option<Author>>>;
+
+/// Collects the authors of many files. It lists each folder's logs once.
 pub struct Authorship {
-    /// For each folder, the outputs in it whose logs have yet to be read, and apart from those the same for kept versions.
-    unread: HashMap<(String, bool), HashSet<String>>,
+    /// For each folder, the outputs in it that have logs.
+    logged: HashMap<String, HashSet<String>>,
+    met: HashSet<(String, Portion)>,
+    unlogged: Unlogged,
     authors: Vec<(String, Author)>,
 }
 
+/// Where among an output's files one lies.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Portion {
+    Out,
+    /// With the kept version of this number.
+    Kept(u64),
+    Draft(DraftId),
+    Other,
+}
+
 impl Authorship {
+    /// `unlogged` says who has written an output before it had a log. It is told whether the file lies at OUT itself.
+    pub fn new(unlogged: impl Fn(&Path, bool) -> io::Result<Option<Author>> + 'static) -> Authorship {
+        Authorship { logged: HashMap::new(), met: HashSet::new(), unlogged: Box::new(unlogged), authors: Vec::new() }
+    }
+
     /// Looks at a path without links, or a URL.
     pub fn add(&mut self, file: &Path) -> io::Result<()> {
         let file = file.to_string_lossy();
         let parts: Vec<&str> = file.trim_end_matches('/').split('/').collect();
         // A bucket's name is no output's.
         for at in if file.contains("://") { 3 } else { 1 }..parts.len() {
-            if let Some(name) = output_of(&parts[at..]) {
-                self.add_output(&parts[..at].join("/"), name, parts[at] == HIDDEN)?;
+            if let Some((name, portion)) = output_of(&parts[at..]) {
+                self.add_output(&parts[..at].join("/"), name, portion)?;
             }
         }
         Ok(())
     }
 
-    fn add_output(&mut self, folder: &str, name: &str, is_kept: bool) -> io::Result<()> {
-        let unread = match self.unread.entry((folder.into(), is_kept)) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(outputs_in(folder)?),
+    fn add_output(&mut self, folder: &str, name: &str, portion: Portion) -> io::Result<()> {
+        let has_log = match self.logged.entry(folder.into()) {
+            Entry::Occupied(known) => known.get().contains(name),
+            Entry::Vacant(new) => new.insert(outputs_in(folder)?).contains(name),
         };
-        if !unread.remove(name) {
+        let met = (format!("{folder}/{name}"), portion);
+        if self.met.contains(&met) {
             return Ok(());
         }
-        let output = format!("{folder}/{name}");
-        let state = Log::unread(output.as_ref()).map_err(io::Error::other)?.reread()?.tail;
-        let versions = [&state.current, &state.replaced]
-            .into_iter()
-            .flatten()
-            .chain(state.spares().map(|it| it.1).filter(|_| is_kept));
-        self.authors.extend(versions.map(|version| (output.clone(), version.author.clone())));
+        let output = Path::new(&met.0);
+        let (mut authors, is_all) = match has_log {
+            true => Log::unread(output).map_err(io::Error::other)?.reread()?.authors_of(portion)?,
+            false => (Vec::new(), false),
+        };
+        if !is_all {
+            authors.extend((self.unlogged)(output, portion == Portion::Out)?);
+        }
+        // A mosaic may have millions of plain files, which are not worth remembering.
+        if has_log || !authors.is_empty() {
+            self.authors.extend(authors.into_iter().map(|author| (met.0.clone(), author)));
+            self.met.insert(met);
+        }
         Ok(())
     }
 
@@ -58,13 +84,80 @@ impl Authorship {
     }
 }
 
+impl Log {
+    /// Who may have written the files there, and whether nobody from before the log can have.
+    fn authors_of(&self, portion: Portion) -> io::Result<(Vec<Author>, bool)> {
+        let tail = &self.tail;
+        let versions = match portion {
+            Portion::Out if tail.is_pending => vec![tail.current.clone(), tail.replaced.clone()],
+            Portion::Out => vec![tail.current.clone()],
+            Portion::Kept(number) => vec![self.version_numbered(number)?],
+            Portion::Draft(draft) => vec![self.last_version_with(draft)?],
+            Portion::Other => vec![None],
+        };
+        // A copy of what was there before the log has no author.
+        let is_known = |it: &Version| !it.is_foreign || it.author.user.is_some();
+        let is_all = versions.iter().all(|it| it.as_ref().is_some_and(is_known));
+        let mut authors = Vec::from_iter(versions.into_iter().flatten().map(|it| it.author));
+        if !is_all {
+            let versions = [&tail.current, &tail.replaced].into_iter().flatten().chain(tail.spares().map(|it| it.1));
+            authors.extend(versions.map(|it| it.author.clone()));
+            let claims = match portion {
+                Portion::Draft(draft) if draft.claim.is_in_log_of(tail.at) => [draft.claim.number].into(),
+                _ => tail.placers.clone(),
+            };
+            for claim in claims {
+                if let Some(Event::Claim { author, .. }) = self.record(claim)?.map(|it| it.event) {
+                    authors.push(author);
+                }
+            }
+        }
+        Ok((authors, is_all))
+    }
+
+    /// Found by bisection, since versions rise with the records.
+    fn version_numbered(&self, number: u64) -> io::Result<Option<Version>> {
+        let mut records = 1..self.tail.at.number + 1;
+        while !records.is_empty() {
+            let middle = records.start.midpoint(records.end);
+            match self.record(middle)?.and_then(|it| it.state.current) {
+                Some(version) if version.number == number => return Ok(Some(version)),
+                Some(version) if version.number > number => records.end = middle,
+                _ => records.start = middle + 1,
+            }
+        }
+        Ok(None)
+    }
+
+    /// The latest version that is still there and shows a draft's folders.
+    fn last_version_with(&self, draft: DraftId) -> io::Result<Option<Version>> {
+        let (tail, shows) = (&self.tail, |it: &Version| it.folders.iter().any(|folder| folder.draft == draft));
+        let mut versions = [&tail.current, &tail.replaced].into_iter().flatten().chain(tail.spares().map(|it| it.1));
+        if let Some(version) = versions.find(|it| shows(it)) {
+            return Ok(Some(version.clone()));
+        }
+        for commit in tail.retained.iter().rev().filter_map(|(_, commit)| *commit) {
+            if let Some(version) = self.record(commit)?.and_then(|it| it.state.current).filter(shows) {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+}
+
 /// The output in a folder that a file may belong to, by the file's path from there.
-fn output_of<'a>(path: &[&'a str]) -> Option<&'a str> {
+fn output_of<'a>(path: &[&'a str]) -> Option<(&'a str, Portion)> {
+    let draft = |name| DraftId::parse(name).map_or(Portion::Other, Portion::Draft);
     match *path {
-        [HIDDEN, name, ..] => Some(name),
-        [name] => Some([".ovr", ".msk"].iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(name)),
-        [name, ..] if name.to_ascii_lowercase().ends_with(".zarr") => Some(name),
-        [name, ..] => name.strip_suffix(".pieces"),
+        [HIDDEN, name, "kept", kept, ..] => Some((name, number_in(kept).map_or(Portion::Other, Portion::Kept))),
+        [HIDDEN, name, "drafts" | "extras", folder, ..] => Some((name, draft(folder))),
+        [HIDDEN, name, ..] => Some((name, Portion::Other)),
+        [name] => {
+            let map = [".msk.ovr", ".ovr", ".msk", ".aux.xml"].iter().find_map(|ending| name.strip_suffix(ending));
+            Some((map.unwrap_or(name), Portion::Out))
+        }
+        [name, ..] if name.to_ascii_lowercase().ends_with(".zarr") => Some((name, Portion::Out)),
+        [name, folder, ..] => Some((name.strip_suffix(".pieces")?, draft(folder))),
         [] => None,
     }
 }

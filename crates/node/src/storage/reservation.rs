@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::Fault;
-use crate::unlogged::{Ownership, Predecessors, UnloggedMap};
+use crate::unlogged::{Ownership, Predecessors, UnloggedMap, hashed_name};
 
 /// A job's wish to write somewhere.
 #[derive(Clone, Serialize, Deserialize)]
@@ -144,8 +144,7 @@ fn last_author(path: &Path) -> Result<Option<Author>, OutputError> {
 /// It is the same however a path is spelled.
 fn name_of(path: &Path) -> Result<u64, OutputError> {
     let real = real_name(path).map_err(|cause| OutputError::Failed { path: path.display().to_string(), cause })?;
-    let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
-    Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    Ok(hashed_name(&real))
 }
 
 /// A machine that has no other to ask can tell only by these that a share is gone. There are none but on Linux.

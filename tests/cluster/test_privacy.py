@@ -202,8 +202,8 @@ def test_a_user_is_told_of_a_pause_without_a_quorum_and_follows_the_job_on(up, t
     cluster.kill("n2", "n3")
     assert users.within(30, lambda: any("no leader" in event["reason"] for event in watcher.seen("paused")))
     cluster.start("n2", "n3")
+    rig.until(lambda: watcher.seen("resumed"), "the job to resume")
     watcher.advance(2)
-    assert watcher.seen("resumed")
 
 
 def test_the_reason_why_a_job_waits_names_nobody_elses(up):

@@ -582,6 +582,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U16. Equal calls of `learn` wrote different bytes](U16-a-temporary-folder-in-the-weights.md)
 - [U17: an age by two clocks](U17-an-age-by-two-clocks.md)
 - [U201: an error described another user's map](U201-an-error-described-anothers-map.md)
+- [U202: sharing one job showed the earlier `.vrt` of its name](U202-the-pieces-of-an-earlier-vrt.md)
+- [U203: a late `share` undid an `unshare`](U203-a-late-share.md)
 - [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
 - [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)
 - [V3. A road narrower than a pixel became scattered dashes](V3-a-road-in-dashes.md)

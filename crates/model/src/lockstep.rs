@@ -5,6 +5,8 @@ use bytes::Bytes;
 use crate::{Decision, InputError, Program, Record, Round, TileId, Turn};
 
 /// Runs a [`Program`] in the simplest way there is. Any other way must give the same records and decisions.
+///
+/// It asks every tile in every round, and panics if one wakes that the runtime would have let sleep.
 pub struct Lockstep<'a> {
     program: &'a dyn Program,
     records: Vec<Record>,
@@ -12,6 +14,8 @@ pub struct Lockstep<'a> {
     partial_sums: Vec<Bytes>,
     decisions: Vec<Decision>,
     best: Vec<Bytes>,
+    /// For each tile that slept in the last round, its directive and its inbox then.
+    slept_on: Vec<Option<(Vec<u8>, Vec<Bytes>)>>,
 }
 
 impl<'a> Lockstep<'a> {
@@ -26,6 +30,7 @@ impl<'a> Lockstep<'a> {
             partial_sums: nothing.clone(),
             decisions: Vec::new(),
             best: nothing,
+            slept_on: vec![None; tiles],
         }
     }
 
@@ -66,7 +71,12 @@ impl<'a> Lockstep<'a> {
             let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
             let (state, partial_sums) = (&self.states[i], &self.partial_sums[i]);
             let turn = Turn { tile, round, directive, record, state, inbox, partial_sums };
-            let Some(step) = self.program.advance(turn)? else { continue };
+            let Some(step) = self.program.advance(turn)? else {
+                self.slept_on[i] = Some((directive.to_vec(), inbox.clone()));
+                continue;
+            };
+            let has_news = self.slept_on[i].take().is_none_or(|(told, heard)| told != directive || heard != *inbox);
+            assert!(has_news, "{tile:?} woke in round {round}, though nothing had changed for it");
             records[i] = step.record;
             self.states[i] = step.state;
             total = self.program.merge(&total, &step.transient_sums);

@@ -119,7 +119,8 @@ impl Algorithm for Rotation {
         match self.passes(&turn) {
             Some(passes) => Effort::Awake { micros: 1000 * (8 + passes), reads: true },
             None if turn.round == 0 || turn.tile.0 == 0 => Effort::Awake { micros: 10, reads: false },
-            None => Effort::Asleep,
+            None if turn.record.note => Effort::Asleep,
+            None => Effort::Waiting,
         }
     }
 
@@ -133,7 +134,8 @@ impl Algorithm for Rotation {
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         let passes = self.passes(&turn);
         if passes.is_none() && turn.round > 0 && turn.tile.0 > 0 {
-            return Ok(None);
+            // A tile that slept would not be asked at its turn, unless the weights had changed.
+            return Ok((!turn.record.note).then(|| Step::<Self> { record: turn.record, ..Default::default() }));
         }
         let (part, tile) = self.job.locate(turn.tile);
         let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();

@@ -76,6 +76,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
+- [C201: a revocation after a recovery is undone when the missing machines return](C201-a-revocation-after-a-recovery.md)
 - [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
 - [A file on a server without ETags and dates was known by its size alone](D2-a-server-that-names-no-version.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
@@ -309,6 +310,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [The nightly script published an old class under a new name](L12-a-class-that-was-replaced.md)
 - [`Job.fetch()` said `converged` beside a gap above the tolerance](L13-a-fetched-status.md)
 - [A single row with dozens of classes stalled](L14-a-row-that-stalled.md)
+- [L205: Tiles sleep through their turns, so one crash fails `learn` or changes its weights](L205-tiles-sleep-through-their-turns.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
 - [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)

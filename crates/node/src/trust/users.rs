@@ -1,6 +1,6 @@
 //! The table of users, and the rows that make it. A token is only ever given or revoked, so rows may come in any order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -98,31 +98,55 @@ pub(crate) fn check_user_name(name: &str) -> Result<(), Error> {
 pub(super) enum Row {
     Given(TokenHash, String, Role, Priority),
     Revoked(TokenHash),
+    /// A token that was given after so many recoveries.
+    GivenAfter(TokenHash, String, Role, Priority, u32),
+    /// A revocation after so many. It also ends the name's tokens from before those, which may yet be imported.
+    RevokedAfter(TokenHash, u32),
 }
 
+impl Row {
+    fn recoveries(&self) -> u32 {
+        match *self {
+            Row::Given(..) | Row::Revoked(_) => 0,
+            Row::GivenAfter(.., recoveries) | Row::RevokedAfter(_, recoveries) => recoveries,
+        }
+    }
+}
+
+/// Each token's user, and for each name the number of recoveries at its last revocation.
 #[derive(Default)]
-pub(super) struct Table(BTreeMap<TokenHash, User>);
+pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, u32>);
 
 impl FromIterator<Row> for Table {
     /// If two sides of a recovery gave one token with different rights, it has the lesser.
     fn from_iter<Rows: IntoIterator<Item = Row>>(rows: Rows) -> Table {
         let mut users = BTreeMap::new();
-        let mut revoked = BTreeSet::new();
+        let (mut given, mut revoked, mut revoked_names) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for row in rows {
+            let recoveries = row.recoveries();
             match row {
-                Row::Given(hash, name, role, priority) => {
+                Row::Given(hash, name, role, priority) | Row::GivenAfter(hash, name, role, priority, _) => {
+                    raise(&mut given, hash.clone(), recoveries);
                     let user = users.entry(hash).or_insert(User { name, role, priority, revoked: false });
                     user.role = user.role.min(role);
                     user.priority = user.priority.min(priority);
                 }
-                Row::Revoked(hash) => _ = revoked.insert(hash),
+                Row::Revoked(hash) | Row::RevokedAfter(hash, _) => raise(&mut revoked, hash, recoveries),
             }
         }
-        for (hash, user) in &mut users {
-            user.revoked = revoked.contains(hash);
+        for (user, &recoveries) in users.iter().filter_map(|(hash, user)| Some((user, revoked.get(hash)?))) {
+            raise(&mut revoked_names, user.name.clone(), recoveries);
         }
-        Table(users)
+        for (hash, user) in &mut users {
+            user.revoked = revoked.contains_key(hash) || revoked_names.get(&user.name) > given.get(hash);
+        }
+        Table(users, revoked_names)
     }
+}
+
+fn raise<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, least: u32) {
+    let count = counts.entry(key).or_default();
+    *count = least.max(*count);
 }
 
 impl Table {
@@ -137,8 +161,8 @@ impl Table {
         }
     }
 
-    /// The rows that give a token to a user.
-    pub fn add(&self, hash: &TokenHash, user: &User) -> Result<Vec<Row>, Error> {
+    /// The rows that give a token to a user, in a cluster that has had so many `recoveries`.
+    pub fn add(&self, hash: &TokenHash, user: &User, recoveries: u32) -> Result<Vec<Row>, Error> {
         let name = &user.name;
         check_user_name(name)?;
         if self.0.get(hash) == Some(user) {
@@ -153,7 +177,7 @@ impl Table {
         if self.0.len() >= TOKENS_MAX {
             return Err(Error::Invalid(format!("{TOKENS_MAX} tokens have been given out; make new credentials")));
         }
-        let given = Row::Given(hash.clone(), name.clone(), user.role, user.priority);
+        let given = Row::GivenAfter(hash.clone(), name.clone(), user.role, user.priority, recoveries);
         Ok([given].into_iter().chain(user.revoked.then(|| Row::Revoked(hash.clone()))).collect())
     }
 
@@ -163,15 +187,17 @@ impl Table {
     }
 
     /// The rows that revoke every token of a name.
-    pub fn revoke(&self, name: &str) -> Result<Vec<Row>, Error> {
+    pub fn revoke(&self, name: &str, recoveries: u32) -> Result<Vec<Row>, Error> {
         if name == User::first_operator().name {
             return Err(Error::Invalid(format!("the token of {name} ends only with the cluster's credentials")));
         }
-        if self.0.values().all(|user| user.name != name) {
-            return Err(Error::NotFound("there is no user of that name".into()));
+        let tokens = || self.0.iter().filter(|(_, user)| user.name == name);
+        let any = tokens().next().ok_or_else(|| Error::NotFound("there is no user of that name".into()))?;
+        let mut named: Vec<_> = tokens().filter(|(_, user)| !user.revoked).collect();
+        if named.is_empty() && self.1.get(name) < Some(&recoveries) {
+            named.push(any);
         }
-        let in_force = self.0.iter().filter(|(_, user)| user.name == name && !user.revoked);
-        Ok(in_force.map(|(hash, _)| Row::Revoked(hash.clone())).collect())
+        Ok(named.into_iter().map(|(hash, _)| Row::RevokedAfter(hash.clone(), recoveries)).collect())
     }
 
     /// Each name once, with its token that is in force if it has one. Two sides of a recovery may each have given it
@@ -203,6 +229,16 @@ impl FromStr for Role {
 mod tests {
     use super::*;
 
+    #[test]
+    fn a_revocation_ends_the_tokens_that_a_recovery_had_lost_and_no_later_ones() {
+        let hash = |text: &str| TokenHash(text.into());
+        let given = |text, after| Row::GivenAfter(hash(text), "eve".into(), Role::User, Priority::Normal, after);
+        let known = || [given("first", 0), Row::Revoked(hash("first"))];
+        let revocation = Table::from_iter(known()).revoke("eve", 1).unwrap();
+        let table: Table = known().into_iter().chain(revocation).chain([given("lost", 0), given("later", 1)]).collect();
+        assert_eq!(["first", "lost", "later"].map(|it| table.get(&hash(it)).unwrap().revoked), [true, true, false]);
+    }
+
     /// S42.
     #[test]
     fn only_a_name_that_survives_in_the_url_of_its_revocation_gets_a_token() {
@@ -211,7 +247,7 @@ mod tests {
             let url = reqwest::Url::parse(&format!("https://node/v1/users/{name}")).unwrap();
             let survives = url.path_segments().unwrap().next_back() == Some(name) && !name.contains('%');
             let user = User { name: name.into(), ..User::first_operator() };
-            assert_eq!(Table::default().add(&hash, &user).is_ok(), survives, "{name}");
+            assert_eq!(Table::default().add(&hash, &user, 0).is_ok(), survives, "{name}");
         }
     }
 }

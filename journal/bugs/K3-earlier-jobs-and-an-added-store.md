@@ -1,4 +1,4 @@
-# K3: earlier jobs and a store that is added (partly open)
+# K3: earlier jobs and a store that is added
 
 **Found by** a tester of stores and workers.
 
@@ -6,8 +6,12 @@
 
 **Cause.** `Plan.store` is fixed when a job is admitted. Nothing of an earlier job but its ledger went to the store.
 
-**Fix.** The uploads of all jobs are now copied, so a lost result is computed again while its input stands. **Still open:** the rounds and results of earlier jobs stay on the core nodes' disks, and are lost with those if the input has changed. The likeliest fix is for the leader to have each archived shard's holder put its result under `result_path`, and then to commit a field of the job's state that takes the place of `Plan.store`. That was not tried, for want of time.
+**Fix.** The uploads of all jobs are copied. For each archived job that is still on disks, the leader lists its folder of results in the store, and has the holders copy what is missing. Once a listing shows every shard, it commits `State.moved_to`. Every copy of the ledger then puts that into its plan, so no reader needed a change, and the holders drop their copies.
 
-**Test.** `test_an_earlier_jobs_upload_reaches_a_store_that_is_added` in `tests/cluster/test_faults_of_the_store.py`. `test_an_earlier_jobs_result_reaches_a_store_that_is_added` there is expected to fail.
+**An earlier attempt** copied only the uploads. A lost result could then be computed again, but only while its input stood.
 
-**Cost.** After its start, each core node lists the folder of each job with an upload once.
+**What it leaves.** A job that is unfinished when the store is added keeps its rounds on the disks until it ends. To move those would take a run from round 0, which is also what their loss costs.
+
+**Tests.** `tests/cluster/test_adding_a_store.py`, and the two tests of an earlier job in `tests/cluster/test_faults_of_the_store.py`.
+
+**Cost.** A new field in a job's state, and a new message. Each earlier result is written to the store once.

@@ -11,6 +11,8 @@ import pytest
 import jobs
 import network
 import rig
+import stores
+from bucket import Bucket
 
 ROUNDS = 100
 
@@ -92,6 +94,14 @@ def their_etcd(tmp_path):
     yield etcd
     etcd.kill(0, 1, 2)
     shutil.rmtree(etcd.folder)
+
+
+@pytest.fixture
+def bucket(tmp_path, monkeypatch):
+    with stores.serving(bucket := Bucket(tmp_path)):
+        for name, value in bucket.env.items():
+            monkeypatch.setenv(name, value)
+        yield bucket
 
 
 @pytest.fixture(scope="module")

@@ -15,14 +15,6 @@ STORE = "s3://bucket/cluster"
 ID = "cluster/seamline-state/id"
 
 
-@pytest.fixture
-def bucket(tmp_path, monkeypatch):
-    with stores.serving(bucket := Bucket(tmp_path)):
-        for name, value in bucket.env.items():
-            monkeypatch.setenv(name, value)
-        yield bucket
-
-
 def keys(bucket, folder):
     with bucket.lock:
         return sorted(key for key in bucket.objects if f"seamline-state/{folder}/" in key)
@@ -196,7 +188,6 @@ def test_every_node_names_the_store_while_no_leader_can_write_there(bucket, up, 
     rig.until(lambda: all(map(names_it, cluster.pids)), "every node to name the store")
 
 
-@pytest.mark.known_bug("K3")
 def test_an_earlier_jobs_result_reaches_a_store_that_is_added(bucket, up):
     cluster = up(1)
     job = finish(cluster, "n1", "before")

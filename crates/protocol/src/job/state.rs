@@ -102,4 +102,8 @@ pub struct State {
     pub recomputed: Vec<Recomputed>,
     /// The ledger's rounds are dropped once it has this.
     pub summary: Option<Arc<Summary>>,
+    /// It was admitted before the cluster had a store, and the store with this id has all its results now. Every copy of
+    /// the ledger then takes that for its [plan's store](crate::job::plan::Plan::store).
+    #[serde(default)]
+    pub moved_to: Option<u64>,
 }

@@ -54,13 +54,14 @@ impl Node {
     }
 
     pub(super) fn take_store_outcomes(&mut self) {
-        let Node { cx, world, outbox, loader, drafts, reader, blobs, uploads, leader, .. } = self;
+        let Node { cx, world, outbox, loader, drafts, reader, blobs, uploads, migrator, leader, .. } = self;
         while let Some((op, outcome)) = cx.store.outcomes.pop_front() {
             outbox.store_done(cx, op, &outcome);
             loader.store_done(cx, world, op, &outcome);
             drafts.store_done(cx, op);
             blobs.store_done(cx, op, &outcome);
             uploads.store_done(cx, world, op, &outcome);
+            migrator.store_done(cx, world, op, outcome.is_ok());
             reader.store_done(cx, world, op, &outcome);
             leader.iter_mut().for_each(|leader| leader.store_done(cx, op, &outcome));
         }

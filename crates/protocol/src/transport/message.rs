@@ -93,6 +93,8 @@ pub enum Message {
     Located(u64, Location),
     /// The leader to a node: get these results from these nodes, and keep them.
     CopyResults(RunId, Vec<(Address, ShardSet)>),
+    /// The leader to a node: copy these results of yours into the store.
+    StoreResults(RunId, ShardSet),
     /// The leader to a node: read your logs or results of these shards, since other copies are to go.
     CheckCopies(RunId, ShardSet),
     /// The answer for one that has just been read, and is intact.
@@ -503,7 +505,9 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
-            Locate(..) | Located(..) | CopyResults(..) | CheckCopies(..) | SoundCopy(_) => Lane::Control,
+            Locate(..) | Located(..) | CopyResults(..) | StoreResults(..) | CheckCopies(..) | SoundCopy(_) => {
+                Lane::Control
+            }
             RecordsNeed(_) => Lane::Control,
             _ => Lane::Bulk,
         }

@@ -107,7 +107,7 @@ impl Replica {
                 self.discard_log(storage, id);
             }
         }
-        self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
+        self.results.remove_runs(storage, job, |run| ledger.releases_results(run));
         let has_logs = needs_log(ledger, run);
         if !has_logs {
             // A shard whose first entries are still on their way to the disk has no copy yet.
@@ -277,7 +277,7 @@ impl Replica {
 
     fn add(&mut self, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
         let ledger = world.ledger(of.run.job);
-        let is_result = head.kind == Kind::Results && !ledger.is_some_and(|it| it.has_replaced(of.run));
+        let is_result = head.kind == Kind::Results && !ledger.is_some_and(|it| it.releases_results(of.run));
         if is_result {
             self.results.note_durable(of);
         }

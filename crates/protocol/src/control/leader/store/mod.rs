@@ -5,12 +5,14 @@
 //! | [`index`] | Writes down where each entry is, which makes it durable |
 //! | [`folding`] | Has other nodes fold long logs, and make the results of ended jobs |
 //! | [`collector`] | Deletes what nobody can need |
+//! | [`migration`] | Brings in the jobs from before the cluster had a store |
 //!
 //! To the rest of the leader, the store is one more holder of [copies](super::jobs::Copies), whose word is enough.
 
 mod collector;
 mod folding;
 mod index;
+mod migration;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +20,7 @@ use std::time::Duration;
 use collector::Collector;
 use folding::Folding;
 use index::Index;
+use migration::Migration;
 
 use super::commit::Committer;
 use super::jobs::{Jobs, Rewind, STORE};
@@ -44,6 +47,7 @@ pub struct StoredJobs {
     /// Those whose indexes may have something to do.
     stirred: BTreeSet<JobId>,
     collector: Collector,
+    migration: Migration,
 }
 
 impl StoredJobs {
@@ -132,12 +136,13 @@ impl StoredJobs {
     }
 
     /// Takes the outcome of an operation on the store, if it was one of ours.
-    pub fn store_done(&mut self, cx: &mut Context, jobs: &Jobs, op: u64, outcome: &StoreOutcome) {
+    pub fn store_done(&mut self, cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, op: u64, outcome: &StoreOutcome) {
         if let Some((&id, stored)) = self.jobs.iter_mut().find(|(_, stored)| stored.index.awaits(op)) {
             stored.index.store_done(cx, op, outcome);
             self.stirred.insert(id);
         }
         self.collector.store_done(cx, jobs, op, outcome);
+        self.migration.store_done(cx, nodes, jobs, op, outcome);
     }
 
     /// When an index next has a page to write.
@@ -167,6 +172,7 @@ impl StoredJobs {
         }
         if cx.store.id.is_some() {
             self.collector.tick(cx, committer, oldest_backup);
+            self.migration.tick(cx, jobs);
         }
     }
 }

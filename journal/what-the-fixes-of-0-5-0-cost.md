@@ -57,6 +57,7 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Availability | A store that ignores the conditions of both copies and multipart uploads [replaces nothing](bugs/Q38-a-file-that-takes-the-name.md), and takes no detached job and no file of over 1 GiB | Does not apply |
 | Formats | The [disk format](bugs/a-format-that-changed-under-its-number.md) goes from 5 to 7. Old data still opens, but an earlier release refuses a folder that this one has opened | Does not apply |
 | Formats | The log beside an output [has format 2](bugs/P2-a-restored-correction.md), which earlier releases cannot read, so all its writers must be upgraded together | Does not apply |
+| Formats | The leader's key has [a digest of all records](bugs/O12-single-keys-of-etcd.md), and a job's state says whether [its results have moved to the store](bugs/K3-earlier-jobs-and-an-added-store.md) | About 100 bytes of the leader's memory for each key, by estimate |
 | Formats | The arbiter, the store's record of what was confirmed, has [a new format with a checksum](bugs/K12-an-arbiter-without-a-checksum.md), at one hash for each write. The old one still opens | Not measured |
 | Formats | New results with holes, and all new weights, have [other digests](bugs/L9-one-digest-for-two-answers.md). Some answers change too, as with [a sparse guide](bugs/L1-an-empty-sample.md), [gaps in a guide](bugs/L2-gaps-in-a-guide.md) or [filtered marginals of bytes](bugs/L4-filtered-beliefs-of-bytes.md) | Does not apply |
 | Protocols | The wire format goes from 6 to 8, so a cluster is [upgraded as a whole](bugs/a-format-that-changed-under-its-number.md), with every node stopped | The downtime was not measured |

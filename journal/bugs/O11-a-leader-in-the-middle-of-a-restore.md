@@ -8,7 +8,7 @@
 
 **Fix.** Before each claim to lead, a node reads the revisions of three keys (`restore::halt_if_pieced_together`). The identity and the mark are always written together, so two revisions show a restore key by key. The term's key sorts last, so its absence shows a restore in order that is not over. Either halts etcd until `cluster recover`.
 
-**What remains, as O12.** This notices a restore, and not every missing key. A record that is deleted or put back by itself is not noticed, nor is a restore out of order that has `cluster`, `leader` and `term` back before the mark. The full fix is a digest of all records in the leader's key, which each transaction updates and each new leader checks. There was no time to test that.
+**What it left.** This notices a restore, and not every missing key. [A digest of the records](O12-single-keys-of-etcd.md) now does.
 
 **Test.** `test_nobody_leads_from_a_backup_that_is_only_partly_restored`.
 

@@ -181,7 +181,6 @@ def test_nobody_leads_from_a_backup_that_is_only_partly_restored(etcd, up, how):
         check_recovery(cluster, job)
 
 
-@pytest.mark.known_bug("O12")
 def test_nobody_leads_from_an_etcd_that_has_lost_a_single_key(etcd, up):
     with etcd.running():
         cluster = up(3, "--etcd", etcd.urls[0])
@@ -191,3 +190,35 @@ def test_nobody_leads_from_an_etcd_that_has_lost_a_single_key(etcd, up):
         ask(etcd, "deleterange", key=key)
         cluster.start(*cluster.pids)
         await_halt(cluster)
+
+
+@pytest.mark.parametrize("meddling", ["old users", "a forgotten job", "no state", "no header"])
+def test_single_keys_that_are_deleted_or_put_back_halt_etcd_and_a_recovery_undoes_that(etcd, up, meddling):
+    with etcd.running():
+        cluster = up(1, "--etcd", etcd.urls[0])
+        token, forgotten = users.add(cluster, "ada"), finish(cluster, "n1", "forgotten")
+        backup = values(etcd)
+        job = finish(cluster, "n1", "precious")
+        cluster.ask("forget", forgotten)
+        users.revoke(cluster, "ada")
+        labels = cluster.fetch(job)
+        cluster.down()
+        deleted, restored = {
+            "old users": (None, "/users"),
+            "a forgotten job": (f"-forgotten/{forgotten}", forgotten),
+            "no state": (f"{job}/state", None),
+            "no header": (f"{job}/header", None),
+        }[meddling]
+        if deleted:
+            ask(etcd, "deleterange", key=next(key for key in values(etcd) if deleted in key.decode()))
+        etcd.put(pair for pair in backup.items() if restored and restored in pair[0].decode())
+        cluster.start("n1")
+        rig.until(lambda: cluster.count_in_logs("other records than were committed"), "the leader to notice")
+        rig.until(lambda: cluster.recover()["recovered"], "etcd to be halted")
+        assert [(it["job"], it["state"]) for it in cluster.jobs()] == [(job, "done")]
+        assert call(cluster, "n1", "GET", "session", token=token)[0] == 401
+        assert (cluster.fetch(job) == labels).all()
+
+        cluster.kill("n1")
+        cluster.start("n1")
+        all_serve(cluster, job)

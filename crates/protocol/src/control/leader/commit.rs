@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::inventory::{Inventory, LARGE_PREFIX};
 use crate::api::{JobId, Users, Version};
 use crate::codec::tagged::{decode, encode, encoded_len};
 use crate::control::leadership::{LEADER_KEY, Leadership, TERMS_KEY};
@@ -20,12 +21,7 @@ use crate::job::watermark::{Terms, Watermark};
 use crate::runtime::context::Context;
 use crate::runtime::driver::{EtcdOp, EtcdReply};
 
-/// A new leader reads these two. The [reports](crate::job::result) of jobs lie outside them.
-pub const STATE_PREFIX: &str = "state/";
-/// Headers of more than [`SMALL_BYTES_MAX`] lie apart, so that a number of keys bounds the bytes of a page.
-pub const LARGE_PREFIX: &str = "large/";
-/// The keys that hold the jobs and the users begin with one of these.
-pub const RECORD_PREFIXES: [&str; 2] = [LARGE_PREFIX, STATE_PREFIX];
+/// A larger header goes under [`LARGE_PREFIX`].
 pub const SMALL_BYTES_MAX: usize = 16 << 10;
 const JOBS_PREFIX: &str = "state/job";
 pub const USERS_KEY: &str = "state/users";
@@ -97,6 +93,8 @@ pub struct Committer {
     pub confirmed_serial: u64,
     pub confirmed_watermark: Watermark,
     pub terms: Terms,
+    /// The records as the last transaction that was begun leaves them, once etcd has been read.
+    pub inventory: Option<Inventory>,
     step: Option<Step>,
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
@@ -113,6 +111,7 @@ impl Committer {
             confirmed_serial: leadership.serial,
             confirmed_watermark: leadership.watermark,
             terms: Terms::default(),
+            inventory: None,
             stored: encode(&leadership),
             leadership,
             step: None,
@@ -180,15 +179,13 @@ impl Committer {
         if users.is_some() || deltas.peek().is_some() {
             put.extend(self.raise_watermark());
         }
-        let leadership = encode(&self.leadership);
-        put.push((LEADER_KEY.to_owned(), leadership.clone()));
         put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
         let mut bytes = users.as_ref().map_or(0, encoded_len);
         bytes += reports.iter().map(|(_, report)| report.len()).sum::<usize>();
         put.extend(reports);
         let delete = needless_marks.iter().copied().map(mark_key).collect();
         let changes = Changes { deltas: Vec::new(), users, needless_marks };
-        let mut transaction = Transaction { leadership, put, delete, changes };
+        let mut transaction = Transaction { leadership: Bytes::new(), put, delete, changes };
         'fill: for Delta { job, parts } in deltas {
             for part in parts {
                 let key = key(job, &part);
@@ -209,7 +206,7 @@ impl Committer {
                 };
                 let delta = Delta { job, parts: vec![part] };
                 let value = encode(&delta);
-                let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
+                let full = 1 + transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
                 if full || (bytes > 0 && bytes + value.len() > BYTES_MAX) {
                     break 'fill;
                 }
@@ -220,6 +217,12 @@ impl Committer {
                 transaction.changes.deltas.push(delta);
             }
         }
+        if let Some(inventory) = &mut self.inventory {
+            inventory.apply(&transaction.put, &transaction.delete);
+            self.leadership.records_digest = Some(inventory.digest());
+        }
+        transaction.leadership = encode(&self.leadership);
+        transaction.put.push((LEADER_KEY.to_owned(), transaction.leadership.clone()));
         self.step = Some(Step::Swap(transaction));
         self.send(cx);
     }

@@ -3,15 +3,17 @@
 //! That may take any time, since the [`Committer`](super::commit::Committer) gives signs of life meanwhile. Each page
 //! is read from a state in which [`TERM_KEY`] names this leader's term. Only such a state is sure to have all that
 //! earlier leaders committed, and nothing in it changes before this leader has loaded it.
+//! Somebody else may have changed it, so all that was read must also fit the [digest](super::inventory).
 
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::commit::{LARGE_PREFIX, STATE_PREFIX, Snapshot};
+use super::commit::Snapshot;
+use super::inventory::{Inventory, LARGE_PREFIX, STATE_PREFIX};
 use crate::api::Bug;
 use crate::codec::tagged::encode;
-use crate::control::leadership::TERM_KEY;
+use crate::control::leadership::{Leadership, TERM_KEY};
 use crate::runtime::context::Context;
 use crate::runtime::driver::{EtcdOp, EtcdReply};
 
@@ -21,14 +23,23 @@ const SECTIONS: [(&str, usize); 2] = [(LARGE_PREFIX, 2), (STATE_PREFIX, 128)];
 /// After so many failure timeouts without a page, another node may well do better.
 const PATIENCE_MAX: u32 = 32;
 
+/// A member of the nodes' own etcd that has lost a key is found and replaced within so many failure timeouts.
+const REPLACEMENT_TIMEOUTS: u32 = 10;
+
 pub enum Event {
-    Loaded(Snapshot),
+    Loaded(Snapshot, Inventory),
+    /// The records are not those that were committed.
+    Altered,
     /// etcd names another term.
     Deposed,
 }
 
 pub struct Loader {
     term: u64,
+    digest: Option<u64>,
+    /// For how long records that do not fit it are read again, and when they first did not.
+    grace: Duration,
+    altered_since: Option<Duration>,
     values: Vec<(String, Bytes)>,
     value_bytes: u64,
     /// The section that is being read, and the last key that it gave.
@@ -45,10 +56,13 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn new(cx: &mut Context, term: u64) -> Loader {
+    pub fn new(cx: &mut Context, leadership: &Leadership, is_own_etcd: bool) -> Loader {
         let (sent, last_page) = (cx.now, cx.now);
         let mut loader = Loader {
-            term,
+            term: leadership.term,
+            digest: leadership.records_digest,
+            grace: if is_own_etcd { REPLACEMENT_TIMEOUTS * cx.config.failure_timeout } else { Duration::ZERO },
+            altered_since: None,
             values: Vec::new(),
             value_bytes: 0,
             section: 0,
@@ -109,9 +123,21 @@ impl Loader {
             self.after = page.last().map(|(key, _)| key.clone());
         }
         if self.section == SECTIONS.len() {
-            return Some(Event::Loaded(Snapshot::decode(&std::mem::take(&mut self.values))));
+            return self.finish(cx);
         }
         self.send(cx);
         None
+    }
+
+    fn finish(&mut self, cx: &Context) -> Option<Event> {
+        let (values, mut inventory) = (std::mem::take(&mut self.values), Inventory::default());
+        inventory.apply(&values, &[]);
+        let is_trusting = cx.has_bug(Bug::TrustAStaleRead) || cx.has_bug(Bug::TrustAnOldEtcd);
+        if is_trusting || self.digest.is_none_or(|digest| digest == inventory.digest()) {
+            return Some(Event::Loaded(Snapshot::decode(&values), inventory));
+        }
+        (self.section, self.value_bytes, self.sent) = (0, 0, cx.now);
+        self.error = Some("a member of etcd shows other records than were committed".into());
+        (cx.since(*self.altered_since.get_or_insert(cx.now)) >= self.grace).then_some(Event::Altered)
     }
 }

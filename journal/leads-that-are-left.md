@@ -40,14 +40,11 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Clusters with a store
 
-- One node with a stray `--store` may claim the lead after an outage, and shut the others out. Four tries did not show it.
 - Keys that may not list are accepted. After a change of leader, a job then waits for "lost copies".
 - A store that takes 4.5 s for every answer stops the cluster.
-- An automatic recovery still passes over a damaged backup. `cluster up --store` with a missing bucket had not ended after 70 s.
+- `cluster up --store` with a missing bucket had not ended after 70 s.
 - A running leader does not check its backup's chunks.
-- A withdrawal that the old side of a recovery committed but never attested may be imported later, and undo a newer share.
 - `drain` counts workers as machines, so with three core nodes it waits and does not refuse.
-- `cluster recover` says that what only the missing machines knew is lost, even with a store.
 - Not tried: your own etcd with a store, learning across a recovery, keys that expire, Azure, Google, and backups of many megabytes.
 
 ## What the last record did not check

@@ -21,7 +21,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 |---|---|---|
 | W1 | Most voters return on old disks, and clients see an earlier state | **Mended** with `--store`: `test_a_majority_on_old_disks_is_halted_though_no_node_knows_better`. **No fix possible** without one, since [the disks look as they would after a power cut](#w1-a-majority-on-old-disks) |
 | W2 | Both sides confirm after a recovery beside a living quorum | **Mended** with `--store`: `test_a_quorum_that_is_cut_off_confirms_nothing_once_the_others_are_recovered`. **No fix possible** without one, since [no message passes](#w2-two-sides-of-a-recovery) |
-| W3 | Once most voters have stopped, all must return with their disks | **Mended** for one empty disk of four or five: `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator`. For [the rest](#w3-waiting-for-every-voter), **no fix possible** without a store, and **open** with one, no test yet |
+| W3 | Once most voters have stopped, all must return with their disks | **Mended** for one empty disk of four or five: `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator`. For [the rest](#w3-waiting-for-every-voter), **no fix possible** without a store, and **mended** with one: `test_a_power_cut_that_empties_two_disks_of_three_needs_no_operator` |
 | W4 | A recovery gives up what only the missing machines knew | **Mended** with `--store`: `test_a_recovered_side_starts_with_all_that_the_other_has_confirmed`. **No fix possible** without one: a commit that no survivor has cannot be told from none ([Q21](bugs/Q21-a-survivor-that-could-not-be-read.md)) |
 | W5 | A recovery lacks an upload that only the missing machines had | **Mended** with `--store`, which has the upload before the job is confirmed ([K2](bugs/K2-R1-an-upload-confirmed-before-it-was-stored.md)). Without one, **no fix possible** while every copy is away. Whether the job goes on once a copy returns is **not yet examined** |
 | W6 | A recovery during an upgrade fails a finished job | **Mended:** [A120](bugs/A120-a-recovery-during-an-upgrade.md), [Q23](bugs/Q23-a-stranded-job-was-archived.md). The job pauses until a machine that saw its end is back |
@@ -106,11 +106,10 @@ The arbiter (`crates/protocol/src/job/attestation.rs`) refuses an etcd that lack
 
 ### W3: waiting for every voter
 
-**The page of [H36](bugs/H36-a-pause-with-every-machine-back.md) is out of date.** It calls the bug open, but its test is no longer expected to fail. `recoverable_log` does without one emptied voter of four or more.
+**[H36](bugs/H36-a-pause-with-every-machine-back.md) is mended where it can be.** `recoverable_log` does without one emptied voter of four or more.
 
 **Its argument holds for the rest, without a store.** If one of three voters is empty, or two of five, a commit may have had only one other copy, and that disk may be old. [The model check](recovering-without-an-emptied-voter.md) loses a commit under each wider rule that was tried. So to end the pause would break the promise that nothing confirmed is lost.
 
 **A living node can detect** that every voter has answered, which disks are empty, and that it has itself forgotten nothing. The code uses all three. It cannot tell whether a majority without it has committed more.
 
-**With a store the argument fails.** The arbiter names the last confirmed commit, and the store has a backup of all that was confirmed. A living node could read that, and recover without loss once every voter has answered.
-But `recover_from_survey` (`crates/node/src/etcd/founding.rs`) goes on only if the voters' logs suffice, so such a cluster still waits for the operator.
+**With a store the argument fails.** The arbiter names the last confirmed commit, and the store has a backup of all that was confirmed. So `recover_from_survey` (`crates/node/src/etcd/founding.rs`) recovers from that once every voter has answered.

@@ -1,14 +1,20 @@
-# H36. After a majority of the voters stop and one loses its disk, the cluster waits for the operator (open)
+# H36. After a majority of the voters stopped and one lost its disk, the cluster waited for the operator
 
-**How it showed.** In [the check of the promises](../the-promise-checks.md), all machines lost power, and one voter of five came back on an empty disk, or on a copy from before it voted. Every machine was up and in touch,
-and the cluster stayed paused until `cluster recover`, which lost nothing. Promises 10 and 50 say that it goes on by itself.
+**Found by** [the check of the promises](../the-promise-checks.md).
 
-It needs no power cut of the whole cluster. It is enough that a majority of the voters stop at once, and that one of them loses its disk. Under `amnesia`, with seed 717923, three voters of five were killed and one came back empty.
-The other two never stopped. The cluster stayed paused with all seven machines back, until `cluster recover`, which again lost nothing.
+**How it showed.** All machines lost power, and one voter of five came back on an empty disk. Every machine was up and in touch, and the cluster stayed paused until `cluster recover`, which lost nothing. Under `amnesia`, with seed 717923, it was enough that three voters of five were killed.
 
-**The cause.** It is [the price of A3 and A4](A3-A4-every-voters-log.md): nobody starts until every voter has shown a log.
+**Cause.** It is [the price of A3 and A4](A3-A4-every-voters-log.md): nobody starts until every voter has shown a log.
 
-**Why no fix is known.** One might recover automatically once every known machine has answered. But the nodes see the same when the other disks are old copies that have never heard of the newcomers who hold a confirmed job.
-A recovery would then deny that job. Only the operator can tell the two apart, so the pause names the machine and the command.
+**Fix.** It has two parts.
 
-**The test.** `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator` in `tests/cluster/test_cold_start.py`, which is expected to fail. It stages only the power cut.
+- [One emptied voter of four or five](../recovering-without-an-emptied-voter.md) is done without, since the other logs then have every commit.
+- With a store the logs do not matter. Once every voter's node has answered for 15 to 20 s and too few members run, any core node recovers the cluster from the backup. The arbiter stops any other side, so that is safe whatever the disks hold. The wait for every voter only keeps a minority from deposing a cluster that works.
+
+**A wrong guess.** This page used to say that no fix was possible, since the other disks may be old copies. A second reader saw that a store tells the two cases apart.
+
+**What no fix can reach.** Without a store, take one empty voter of three, or two of five. A commit may then have had only one other copy, and that disk may be old. A living node can see that all have answered, which disks are empty, and that it has itself forgotten nothing, and `recoverable_log` uses all three. It cannot see what a majority without it has committed. So the pause stays, and names the machine and the command.
+
+**Tests.** `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator` in `tests/cluster/test_cold_start.py`, and `test_a_power_cut_that_empties_two_disks_of_three_needs_no_operator` in `tests/cluster/test_recovering_with_a_store.py`.
+
+**Cost.** Such a restart changes the cluster's identity, as any recovery does.

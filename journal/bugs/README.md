@@ -183,7 +183,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
 - [H32. A job waited for one node to replay all of a dead one's shards](H32-the-stall-of-the-full-survey.md)
 - [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
-- [H36. After a majority of the voters stop and one loses its disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
+- [H36. After a majority of the voters stopped and one lost its disk, the cluster waited for the operator](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A folder that gave errors was taken for a file, or left out](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
@@ -253,10 +253,11 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K1. Ended jobs made a takeover impossible](K1-a-takeover-of-any-length.md)
 - [K2, A16, R21, S3. Records of jobs filled the nodes and etcd](K2-A16-R21-S3-one-budget-for-records.md)
 - [K2, R1: an upload that was confirmed before it was in the store](K2-R1-an-upload-confirmed-before-it-was-stored.md)
-- [K3: earlier jobs and a store that is added (partly open)](K3-earlier-jobs-and-an-added-store.md)
+- [K3: earlier jobs and a store that is added](K3-earlier-jobs-and-an-added-store.md)
 - [K3. `cluster leave` deleted a disk that was not handed over](K3-leave-without-a-handover.md)
 - [A recovery by a node without `--store` gave up the cluster's store](K4-a-recovery-gave-up-the-store.md)
 - [K5. A damaged `--state` of an ended job never recovered](K5-a-damaged-state.md)
+- [K5: a cluster with a store could not be recovered without a disk](K5-no-recovery-without-a-disk.md)
 - [K6: an outage of the store was blamed on the machines](K6-an-outage-of-the-store-blamed-the-machines.md)
 - [K6. `learn --validate --state` always failed](K6-validating-with-a-state.md)
 - [K7: a lost id disowned every result](K7-a-lost-id-disowned-every-result.md)
@@ -429,6 +430,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [The user's own etcd was never converted if every disk was new](O8-an-etcd-that-nobody-converted.md)
 - [Nodes kept a token that a restored etcd never answered](O10-a-token-from-before-a-restore.md)
 - [A node led while etcd's keys were being restored](O11-a-leader-in-the-middle-of-a-restore.md)
+- [O12: single keys of etcd were deleted or put back, unnoticed](O12-single-keys-of-etcd.md)
 - [A HEAD without a length](P1-a-head-without-a-length.md)
 - [A restored correction was deleted](P2-a-restored-correction.md)
 - [A new Zarr in a store had the old one's mask](P3-a-stored-zarrs-mask.md)
@@ -627,8 +629,11 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
 - [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
+- [One node with a stray `--store` bound the cluster to it](a-stray-store-bound-the-cluster.md)
+- [An automatic recovery passed over a damaged backup](an-automatic-recovery-passed-over-a-damaged-backup.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
 - [An output with `SlowDown` in its name hung](an-output-named-slowdown.md)
+- [A withdrawal that was never confirmed undid a later share](an-unconfirmed-withdrawal-undid-a-share.md)
 - [Centres that began at the transform's corner were taken for corners](corners-or-centres.md)
 - [Evidence of two samples was read as one](evidence-of-two-samples.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)

@@ -10,8 +10,10 @@
 
 **Cause.** `Election::read_leadership` expects no id while `leadership.recovering`, and a claim stores the node's own. Only `needs_backup` would then notice the wrong store, and `founding::succeed` leaves that off when there is a witness. `Attestation::check_store` compares the store's id only with the one that this node has just made there.
 
-**Likeliest fix.** Keep the store's id beside its URL in `etcd/store`, in the greeting and in `Bootstrap`, and expect it during a recovery too, unless the operator gave `--skip-unreadable`. More simply, set `needs_backup` with a witness as well, and let a leader that finds no arbiter step down.
+**Fix.** The founder of a recovery reads the arbiter, and puts that store's id into the new identity. Every node expects that id until the recovery is over, so one with another store cannot lead. An automatic recovery of a cluster that has had a store does not begin on a node that finds no backup there.
 
-**Test.** None in the repository yet.
+**An option that lost.** To let the leader step down when it finds no arbiter would still have made one in the wrong store, and the lead would have gone round in circles.
 
-**Open.** No fix has been tried yet.
+**Test.** `test_an_automatic_recovery_binds_the_cluster_to_no_other_store` in `tests/cluster/test_recovering_with_a_store.py`.
+
+**Cost.** A new field in the identity. If the arbiter is really lost, the cluster waits for its operator.

@@ -5,11 +5,13 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use seamline_protocol::{ArbiterStep, Attestation, ClusterIdentity, Ruling, STORE_ID};
+use seamline_protocol::{ArbiterStep, Attestation, Attested, ClusterIdentity, Ruling, STORE_ID};
 use seamline_store::StateFolder;
 
 /// Only a rival leader, or a late request of this one's, makes a write fail. Each does so once.
 const TRIES_MAX: usize = 8;
+
+const FOLDER: &str = "arbiters";
 
 /// An object's content and its tag.
 type Object = (Bytes, String);
@@ -17,6 +19,8 @@ type Object = (Bytes, String);
 /// Its calls block.
 pub(crate) struct Arbiter {
     folder: StateFolder,
+    /// See [`Attested::owner`].
+    owner: String,
     /// What this node last wrote, and under which name. It saves the next write a read.
     written: Mutex<Option<(String, Object)>>,
     heeds_conditions: AtomicBool,
@@ -24,7 +28,7 @@ pub(crate) struct Arbiter {
 
 /// Clusters may share a store.
 fn name_of(cluster: &ClusterIdentity) -> String {
-    format!("arbiters/{:016x}", cluster.origin)
+    format!("{FOLDER}/{:016x}", cluster.origin)
 }
 
 fn damaged(name: &str) -> io::Error {
@@ -32,20 +36,45 @@ fn damaged(name: &str) -> io::Error {
 }
 
 impl Arbiter {
-    pub fn new(store: &str) -> Arbiter {
-        Arbiter { folder: StateFolder::under(store), written: Mutex::default(), heeds_conditions: false.into() }
+    pub fn new(store: &str, owner: String) -> Arbiter {
+        Arbiter { folder: StateFolder::under(store), owner, written: Mutex::default(), heeds_conditions: false.into() }
     }
 
     /// Carries out an attestation. The error is for people.
-    pub fn attest(&self, attestation: &Attestation) -> Result<Ruling, String> {
-        self.check_conditions().and_then(|()| self.take_steps(attestation)).map_err(|error| self.explain(&error))
+    pub fn attest(&self, mut attestation: Attestation) -> Result<Ruling, String> {
+        attestation.set_owner(self.owner.clone());
+        self.check_conditions().and_then(|()| self.take_steps(&attestation)).map_err(|error| self.explain(&error))
     }
 
-    /// The latest identity of this cluster that has had a leader.
-    pub fn latest_identity(&self, cluster: &ClusterIdentity) -> Result<Option<ClusterIdentity>, String> {
-        let name = name_of(cluster);
-        let read = |(content, _): Object| Attestation::cluster_in(&content).ok_or_else(|| damaged(&name));
-        self.folder.get(&name).and_then(|found| found.map(read).transpose()).map_err(|error| self.explain(&error))
+    /// The content of this cluster's arbiter.
+    pub fn content(&self, cluster: &ClusterIdentity) -> Result<Option<Attested>, String> {
+        self.read(&name_of(cluster))
+    }
+
+    fn read(&self, name: &str) -> Result<Option<Attested>, String> {
+        let open = |(content, _): Object| Attested::open(&content).ok_or_else(|| damaged(name));
+        self.folder.get(name).and_then(|found| found.map(open).transpose()).map_err(|error| self.explain(&error))
+    }
+
+    /// The identity of the one cluster in the store that has this node's credentials and `--cluster-id`.
+    pub fn find_own_cluster(&self) -> Result<ClusterIdentity, String> {
+        let mut found = Vec::new();
+        for (name, _) in self.folder.list(FOLDER).map_err(|error| self.explain(&error))? {
+            if u64::from_str_radix(&name, 16).is_ok() {
+                found.extend(self.read(&format!("{FOLDER}/{name}"))?);
+            }
+        }
+        let is_only_one = found.len() == 1;
+        found.retain(|it| it.owner.as_ref().map_or(is_only_one, |owner| *owner == self.owner));
+        let (url, names) = (self.folder.url(), Vec::from_iter(found.iter().map(|it| name_of(it.cluster()))).join(", "));
+        match &found[..] {
+            [own] => Ok(own.cluster().clone()),
+            [] => Err(format!("{url} has none with this node's credentials and --cluster-id")),
+            _ => Err(format!(
+                "{url} has several with this node's credentials and --cluster-id ({names}); move those objects \
+                 elsewhere, all but that of the cluster that you want"
+            )),
+        }
     }
 
     fn explain(&self, error: &io::Error) -> String {

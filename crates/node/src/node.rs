@@ -264,7 +264,7 @@ impl Surroundings for Cluster {
 
     fn attest(&mut self, number: u64, attestation: Attestation, driver: Driver) {
         let Some(arbiter) = self.etcd.arbiter.clone() else { return };
-        self.runtime.spawn_blocking(move || driver.input(Input::Ruling(number, arbiter.attest(&attestation))));
+        self.runtime.spawn_blocking(move || driver.input(Input::Ruling(number, arbiter.attest(attestation))));
     }
 
     fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {

@@ -21,6 +21,9 @@ pub struct RecoverView {
     pub recovered: bool,
     /// The addresses of the nodes from whose disks the cluster goes on.
     pub survivors: Vec<String>,
+    /// Whether it goes on from its store, which has all that was confirmed.
+    #[serde(default)]
+    pub from_store: bool,
 }
 
 /// What a cluster holds once its recovery is over.

@@ -46,6 +46,17 @@ impl Survey {
     }
 }
 
+/// Whether every voter's node is among the answers, and yet too few of them run for an election.
+pub fn lacks_quorum_with_all_back(peers: &Peers, answers: &[Greeting]) -> bool {
+    let directory = peers.directory();
+    let voters: Option<Vec<&Greeting>> =
+        directory.voters().map(|voter| answers.iter().find(|it| it.address == voter.address)).collect();
+    let Some(voters) = voters.filter(|voters| !voters.is_empty()) else { return false };
+    let running = voters.iter().filter(|voter| voter.member.is_running()).count();
+    let is_believable = voters.len() > 1 || peers.has_company(answers);
+    is_believable && 2 * running <= voters.len() && !answers.iter().any(|answer| answer.member.has_leader())
+}
+
 fn report(answer: &Greeting) -> Option<Report> {
     match &answer.member {
         MemberState::Stopped(log) => Some(Report::Stopped(log.clone())),

@@ -8,6 +8,8 @@
 //! It also has the [backup](super::backup) of all that was committed up to there. A later identity takes that over in the
 //! same write with which it stops the earlier one, and keeps it until it has imported it.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,9 @@ use crate::codec::tagged::{decode, encode};
 
 /// A checksum and the content follow this. The first format was the bare content, which no text can be taken for.
 const FORMAT: &[u8] = b"arbiter 2\n";
+
+/// Every transaction of etcd's carries them.
+const RESTORED_EPOCHS_MAX: usize = 8;
 
 /// The object that tells a store from any other.
 pub const STORE_ID: &str = "id";
@@ -51,16 +56,39 @@ pub struct Attested {
     /// A copy of the store's id, from which that is put back if it is lost.
     #[serde(default)]
     pub(crate) store: Option<u64>,
+    /// What a node without a disk knows its cluster by. Earlier releases have left none.
+    #[serde(default)]
+    pub owner: Option<String>,
 }
 
 impl Attested {
+    /// The latest identity that has had a leader.
+    pub fn cluster(&self) -> &ClusterIdentity {
+        &self.cluster
+    }
+
+    /// Whether it has all that was confirmed. One that an unfinished recovery has made does not.
+    pub fn is_whole(&self) -> bool {
+        self.backups.iter().any(|backup| !backup.is_partial)
+    }
+
+    /// Ties the identity of a recovery to this store, and notes what it will get from there.
+    pub fn bequeath(&self, identity: &mut ClusterIdentity) {
+        identity.store_id = self.store;
+        if identity.needs_backup {
+            let epochs = self.backups.iter().map(|backup| backup.name.epoch);
+            let epochs = BTreeSet::from_iter(epochs.chain(self.cluster.restored_epochs.iter().copied()));
+            identity.restored_epochs = epochs.into_iter().rev().take(RESTORED_EPOCHS_MAX).collect();
+        }
+    }
+
     fn seal(&self) -> Bytes {
         let content = encode(self);
         [FORMAT, &hash64(&[&content]).to_le_bytes(), &content].concat().into()
     }
 
     /// `None` if the object is damaged.
-    pub(crate) fn open(object: &[u8]) -> Option<Attested> {
+    pub fn open(object: &[u8]) -> Option<Attested> {
         let Some(sealed) = object.strip_prefix(FORMAT) else { return decode(object) };
         let (checksum, content) = sealed.split_first_chunk()?;
         (*checksum == hash64(&[content]).to_le_bytes()).then(|| decode(content))?
@@ -106,14 +134,14 @@ impl Attestation {
         if object.and_then(id_in) == self.attested.store { Ok(()) } else { Err(other_store(self.attested.store)) }
     }
 
-    /// The identity in an arbiter's content.
-    pub fn cluster_in(content: &[u8]) -> Option<ClusterIdentity> {
-        Attested::open(content).map(|attested| attested.cluster)
+    /// Gives it its [`Attested::owner`].
+    pub fn set_owner(&mut self, owner: String) {
+        self.attested.owner = Some(owner);
     }
 
     /// Applies the arbiter's rule to its content, if it has any.
     pub fn step(&self, content: Option<&[u8]>) -> ArbiterStep {
-        let Attested { cluster, watermark, .. } = &self.attested;
+        let Attested { cluster, watermark, owner, .. } = &self.attested;
         let refused = |evidence| ArbiterStep::Answer(Ruling::Refused(evidence));
         let Some(content) = content else { return self.write(Vec::new()) };
         let Some(last) = Attested::open(content) else { return ArbiterStep::Damaged };
@@ -122,7 +150,11 @@ impl Attestation {
             refused(format!("the store says that the cluster has been recovered elsewhere, as {}", last.cluster))
         } else if is_ours && last.watermark == *watermark && !last.backups.is_empty() {
             // A deposed leader gets here too, and the chunks of its own backup may be gone.
-            ArbiterStep::Answer(Ruling::Accepted(last))
+            if last.owner == *owner {
+                return ArbiterStep::Answer(Ruling::Accepted(last));
+            }
+            let renamed = Attested { owner: owner.clone(), ..last };
+            ArbiterStep::Write(renamed.seal(), Ruling::Accepted(renamed))
         } else if is_ours && !self.terms.include(*watermark, last.watermark) {
             refused(format!("the store has seen it commit transaction {}", last.watermark.serial))
         } else {
@@ -131,10 +163,10 @@ impl Attestation {
     }
 
     fn write(&self, mut backups: Vec<Backup>) -> ArbiterStep {
-        let Attested { cluster, watermark, backups: own, store } = self.attested.clone();
+        let Attested { cluster, watermark, backups: own, store, owner } = self.attested.clone();
         backups.retain(|backup| self.is_recovering && backup.name.epoch != cluster.epoch());
         backups.extend(own);
-        let attested = Attested { cluster, watermark, backups, store };
+        let attested = Attested { cluster, watermark, backups, store, owner };
         ArbiterStep::Write(attested.seal(), Ruling::Accepted(attested))
     }
 }
@@ -157,7 +189,7 @@ mod tests {
             chunks: Vec::new(),
             is_partial: false,
         }];
-        let attested = Attested { cluster: cluster.clone(), watermark, backups, store: Some(7) };
+        let attested = Attested { cluster: cluster.clone(), watermark, backups, store: Some(7), owner: None };
         Attestation { attested, terms, is_recovering: true }
     }
 

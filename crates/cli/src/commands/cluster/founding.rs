@@ -15,6 +15,9 @@ use crate::terminal::{note, print};
 const NOT_FENCED: &str = "Machines that were only cut off cannot be stopped from here, and may still be serving \
     clients. Each joins this cluster when it meets it, and what it had confirmed is imported.";
 
+const FROM_STORE: &str = "Its store has all that was confirmed. Machines that were only cut off can confirm nothing \
+    more, and join this cluster when they meet it.";
+
 const NOT_VOUCHED_FOR: &str = "What only the missing machines knew is lost, unless they come back. That can be a job \
     that was submitted, cancelled or forgotten, or a user who was added or revoked, in the last moments before they \
     went. Check the list of jobs, and `seamline user list`.";
@@ -68,14 +71,18 @@ impl Create {
 impl Recover {
     pub fn run(self) -> Result<(), Failure> {
         let client = self.login.connect(Some(&self.cluster), &Reporter::new(false))?;
-        let RecoverView { recovered, survivors } = client.recover(self.skip_unreadable)?;
+        let RecoverView { recovered, survivors, from_store } = client.recover(self.skip_unreadable)?;
         if !recovered {
             note("A quorum of etcd answers, so nothing was changed.");
             return if self.json { print(serde_json::json!({"recovered": false})) } else { Ok(()) };
         }
-        note(format!("The cluster goes on under a new identity, from the disks of {}.", survivors.join(", ")));
-        note(NOT_FENCED);
-        note(NOT_VOUCHED_FOR);
+        let (source, notes) = if from_store {
+            ("on", &[FROM_STORE][..])
+        } else {
+            ("from the disks of", &[NOT_FENCED, NOT_VOUCHED_FOR][..])
+        };
+        note(format!("The cluster goes on under a new identity, {source} {}.", survivors.join(", ")));
+        notes.iter().for_each(note);
 
         let RecoveryView { jobs, users_version, unread } = client.recovery().map_err(|why| {
             Failure::Failed(format!("the cluster has its new etcd, but its jobs cannot be listed yet: {why}"))
@@ -99,7 +106,8 @@ impl Recover {
         for job in &uncertain {
             let round = job.recovered_at.unwrap_or_default();
             let verb = if job.state.has_ended() { "was found at" } else { "goes on from" };
-            print(format!("Job {} {verb} round {round}. Clients may have seen later rounds, or an end.", job.job))?;
+            let doubt = if from_store { "" } else { " Clients may have seen later rounds, or an end." };
+            print(format!("Job {} {verb} round {round}.{doubt}", job.job))?;
         }
         print(listing::of_jobs(&[kept, uncertain].concat()))
     }

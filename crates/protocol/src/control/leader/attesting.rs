@@ -111,7 +111,7 @@ impl Attester {
         let Some((leadership, terms)) = &self.due else { return };
         let (cluster, watermark) = (leadership.cluster.clone(), leadership.watermark);
         let Some(backup) = self.writer.backup(watermark.serial, leadership.recovering) else { return };
-        let attested = Attested { cluster, watermark, backups: vec![backup], store: cx.store.id };
+        let attested = Attested { cluster, watermark, backups: vec![backup], store: cx.store.id, owner: None };
         let attestation = Attestation { attested, terms: terms.clone(), is_recovering: leadership.recovering };
         let id = cx.new_id();
         cx.outputs.push_back(Output::Attest(id, attestation));

@@ -3,6 +3,7 @@
 //! | The cluster's job with that id | What happens |
 //! |---|---|
 //! | There is none | It is copied, with all its rounds |
+//! | The store has given all that was confirmed, and the offer is from a log of etcd's | Nothing |
 //! | It has not ended, and is no further than the offer | It takes the further rounds, and the end |
 //! | An upgrade has stranded it, and the offer has its true end | The same |
 //! | An upgrade has stranded it, and the offer has further rounds | It takes those, and stays stranded |
@@ -121,6 +122,11 @@ struct Import {
 impl Import {
     fn take(&self, cx: &mut Context, jobs: &mut Jobs) -> Receipt {
         let mut id = self.offer.delta.job;
+        if self.is_superseded(cx)
+            && jobs.get(id).is_some_and(|job| job.draft.state().outcome != Outcome::Importing(None))
+        {
+            return final_receipt(jobs, id);
+        }
         let wants_more = if self.offer.state.revision == Version::FORGOTTEN {
             self.forget(cx, jobs);
             false
@@ -134,6 +140,11 @@ impl Import {
             self.copy(cx, jobs, id)
         };
         Receipt { wants_more, ..final_receipt(jobs, id) }
+    }
+
+    /// Whether the source is a log of etcd's whose epoch a backup has restored. What it has beyond that was never confirmed.
+    fn is_superseded(&self, cx: &Context) -> bool {
+        !self.source.is_mirror && cx.identity.as_ref().is_some_and(|it| it.restored_epochs.contains(&self.source.epoch))
     }
 
     fn forget(&self, cx: &Context, jobs: &mut Jobs) {

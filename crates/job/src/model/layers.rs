@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Model;
 
-/// Under weights or a filter, no pixel of a model depends on one of its files that is further away than this.
+/// Neither the features of weights nor the trust in them depend on a pixel that is further away than this.
 pub(crate) const FAR_REACH: u64 = 256;
 
 /// One of a model's inputs, in the rows and columns of its files.
@@ -33,9 +33,10 @@ impl InputLayer {
         role: Role,
         file: &ImageFile,
         extent: seamline_model::Rect,
+        reach: u64,
     ) -> Result<InputLayer, InputError> {
         let stamps = file.raster().map_or_else(|| Ok(Stamps::of_whole(extent, file)), |raster| raster.stamps())?;
-        Ok(InputLayer { role, reach: FAR_REACH, stamps })
+        Ok(InputLayer { role, reach, stamps })
     }
 }
 

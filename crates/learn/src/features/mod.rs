@@ -218,7 +218,7 @@ impl Recipe {
     }
 
     /// How far beyond a rectangle its features and contrasts reach.
-    pub(crate) fn margin(&self) -> usize {
+    pub fn margin(&self) -> usize {
         (3usize.pow(self.windows as u32) / 2).max(contrast::REACH)
     }
 

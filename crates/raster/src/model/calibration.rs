@@ -19,6 +19,11 @@ impl Calibration {
         Calibration { guide: None, filter }
     }
 
+    /// How far the model's filter carries a change of one pixel. It is 0 without one.
+    pub fn filter_reach(&self) -> u64 {
+        self.filter.map_or(0, |_| Filter::REACH)
+    }
+
     /// Whether the model has none.
     pub fn is_empty(&self) -> bool {
         *self == Calibration::default()

@@ -47,6 +47,9 @@ struct Filtered {
 }
 
 impl Filter {
+    /// No filtered pixel depends on one that is further away than this.
+    pub(crate) const REACH: u64 = (BLOCK + MARGIN - 1) as u64;
+
     /// Takes a sample of the guide. A window that is flat all over is a fill, and does not count. `None`
     /// if all are, since then there is nothing to follow.
     pub(crate) fn describe(guide: &dyn Image) -> Result<Option<Filter>, InputError> {

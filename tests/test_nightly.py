@@ -260,6 +260,17 @@ def test_weights_that_lose_to_the_network_are_never_published(team):
     assert not team.current.exists()
 
 
+def test_the_network_is_scored_without_the_rules_of_the_legend(team):
+    network = team.publish("--scores", "logits")["held_out"]["network"]
+    shutil.rmtree(team.folder / "nights")
+    legend = json.loads((team.folder / "legend.json").read_text())
+    legend["classes"][0]["bias"] = 30
+    (team.folder / "legend.json").write_text(json.dumps(legend))
+    process = team.run("--scores", "logits")
+    assert process.returncode == 1 and "the network alone does better" in process.stderr
+    assert json.loads(next(team.folder.glob("nights/*/report.json")).read_text())["held_out"]["network"] == network
+
+
 def test_a_mosaic_in_other_units_is_never_published(team):
     last_night = team.current.resolve()
     with rasterio.open(team.folder / "mosaic/features.tif") as raster:

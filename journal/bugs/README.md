@@ -312,6 +312,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [`Job.fetch()` said `converged` beside a gap above the tolerance](L13-a-fetched-status.md)
 - [A single row with dozens of classes stalled](L14-a-row-that-stalled.md)
 - [L205: Tiles sleep through their turns, so one crash fails `learn` or changes its weights](L205-tiles-sleep-through-their-turns.md)
+- [A reference point that named a group counted as a mistake](L207-a-reference-point-with-a-group.md)
+- [The nightly script gave the network the legend's biases](L212-the-nightly-network-has-the-legends-bias.md)
+- [The filter reached further than an update looked](L215-the-filter-reaches-beyond-an-update.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
 - [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)

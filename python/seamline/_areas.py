@@ -77,6 +77,9 @@ class Points:
         shapely, ground = library("shapely"), source.ground
         self.source, self.name = source, features.name
         self.true = np.array(features.codes(), np.int64)
+        for index in np.flatnonzero(~np.isin(self.true, [*source.names]))[:1].tolist() if source.names else ():
+            fix = "give it its likeliest class, since to leave it out would bias the estimate"
+            raise features.error(index, f"has {features.values[index]!r}, which is a group of classes", fix)
         self.mapped, self.hectares = np.zeros_like(self.true), np.ones(len(self.true))
         for index, shape in enumerate(ground.brought(features.shapes, features.crs)):
             if shape is not None and shapely.get_num_coordinates(shape) != 1:

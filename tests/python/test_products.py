@@ -181,3 +181,16 @@ def test_reference_points_may_be_a_table_as_people_type_it(head):
         file.write("\r\n".join([head, *(comma.join(map(str, row)) for row in rows), comma * 2]))
     found = seamline.areas("map.tif", reference="points.csv", legend={"classes": [{"name": "forêt"}, {"name": "lake"}]})
     assert [it["estimated_pixels"] for it in found["classes"]] == [1, 3]
+
+
+@pytest.mark.parametrize("group", ["trees", "40"])
+def test_a_reference_point_must_name_a_class_and_not_a_group(group):
+    rasters.write("map.tif", np.uint8([[0, 0, 1, 1]]))
+    classes = [{"name": name, "group": "trees"} for name in ("oak", "pine", "yew")]
+    legend = {"classes": classes, "groups": [{"name": "trees", "value": 40}]}
+    places = rasters.TRANSFORM @ (np.arange(4) + 0.5, np.full(4, 0.5))
+    sound = write_points("sound.gpkg", *places, ["oak", "yew", "pine", "pine"])
+    assert seamline.areas("map.tif", reference=sound, legend=legend)["accuracy"] == pytest.approx(0.75)
+    vague = write_points("vague.gpkg", *places, ["oak", group, "pine", "pine"])
+    with pytest.raises(seamline.BadInput, match=f"'{group}', which is a group"):
+        seamline.areas("map.tif", reference=vague, legend=legend)

@@ -19,7 +19,7 @@ const RECOVERIES: [(&str, &str); 13] = [
     ("the disk takes writes again", "a disk recovers"),
     ("from a survivor", "a job is restored from a survivor"),
     ("rewinding", "a job is rewound"),
-    ("gives way to job", "a job is paused for one of a higher priority"),
+    ("gives way to a job", "a job is paused for one of a higher priority"),
     ("before it in line", "a job that waits holds back another"),
     (" stutters", "a node is found to stutter"),
     ("steps down", "a leader steps down"),

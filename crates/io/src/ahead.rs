@@ -4,8 +4,10 @@
 //! A thread ends soon after there is nothing to fetch, so that none outlives a job in a host such as Python.
 
 use std::collections::VecDeque;
-use std::sync::{Condvar, Mutex};
+use std::sync::Condvar;
 use std::time::Duration;
+
+use crate::PerProcess;
 
 /// There is a thread for so many bytes of the process's [allowance](crate::memory::allowance), within these limits.
 const BYTES_PER_THREAD: u64 = 2 << 20;
@@ -19,11 +21,10 @@ const WAITING_MAX: usize = 1024;
 const IDLE_MAX: Duration = Duration::from_millis(500);
 
 static WANTED: Condvar = Condvar::new();
-static FETCHES: Mutex<Fetches> = Mutex::new(Fetches { process: 0, waiting: VecDeque::new(), threads: 0, idle: 0 });
+static FETCHES: PerProcess<Fetches> = PerProcess::new(Fetches::default);
 
+#[derive(Default)]
 struct Fetches {
-    /// Whose they are. A forked worker has none of its parent's threads, and must not use its parent's open files.
-    process: u32,
     waiting: VecDeque<Box<dyn FnOnce() + Send>>,
     threads: usize,
     idle: usize,
@@ -33,12 +34,6 @@ struct Fetches {
 pub fn soon(fetch: impl FnOnce() + Send + 'static) {
     let threads_max = (crate::memory::allowance() / BYTES_PER_THREAD).clamp(THREADS_MIN, THREADS_MAX) as usize;
     let mut fetches = FETCHES.lock().unwrap();
-    let process = std::process::id();
-    if fetches.process != process {
-        let inherited =
-            std::mem::replace(&mut *fetches, Fetches { process, waiting: VecDeque::new(), threads: 0, idle: 0 });
-        std::mem::forget(inherited);
-    }
     if fetches.waiting.len() >= WAITING_MAX {
         return;
     }

@@ -7,17 +7,18 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Component, Path, PathBuf};
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Condvar, MutexGuard};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use crate::PerProcess;
 use crate::absence::{look_at_name, unless_absent};
 
 /// How long a lookup is waited for, if there is an earlier answer.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 
-static KNOWN: Mutex<Known> = Mutex::new(BTreeMap::new());
+static KNOWN: PerProcess<Known> = PerProcess::new(BTreeMap::new);
 static ANSWERED: Condvar = Condvar::new();
 
 type Known = BTreeMap<PathBuf, Landmark>;

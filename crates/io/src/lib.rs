@@ -17,6 +17,7 @@ pub mod memory;
 mod mosaic;
 mod npy;
 mod output;
+mod per_process;
 pub mod pulse;
 mod scenes;
 mod size;
@@ -37,6 +38,7 @@ pub use output::{
     BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError,
     Staged, TEMPORARY_PREFIX, colour, export, names,
 };
+pub use per_process::{PerProcess, is_forked};
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;
 

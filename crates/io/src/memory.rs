@@ -11,13 +11,13 @@
 use std::cell::Cell;
 use std::fmt::Display;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar};
 use std::time::Duration;
 
 use seamline_model::InputError;
 
-use crate::Size;
 use crate::pulse::{self, Account};
+use crate::{PerProcess, Size};
 
 /// How long a reservation waits for others to end. They may be waiting too, so it cannot wait for ever.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -25,7 +25,8 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 /// What a node says of a file that would fit, were nothing else reserved.
 const TAKEN: &str = "the memory that this node has for opening files is taken just now; try again";
 
-static POOL: Mutex<Pool> = Mutex::new(Pool { allowed: 0, reserved: 0, admitted: 0 });
+/// A forked child may give back what only its parent has counted, so no sum goes below 0.
+static POOL: PerProcess<Pool> = PerProcess::new(|| Pool { allowed: 0, reserved: 0, admitted: 0 });
 static RELEASED: Condvar = Condvar::new();
 
 thread_local! {
@@ -103,7 +104,8 @@ impl Limit {
 
 impl Drop for Limit {
     fn drop(&mut self) {
-        POOL.lock().unwrap().allowed -= u128::from(self.0);
+        let mut pool = POOL.lock().unwrap();
+        pool.allowed = pool.allowed.saturating_sub(self.0.into());
     }
 }
 
@@ -126,7 +128,8 @@ impl Admitted {
 
 impl Drop for Admitted {
     fn drop(&mut self) {
-        POOL.lock().unwrap().admitted -= u128::from(self.0);
+        let mut pool = POOL.lock().unwrap();
+        pool.admitted = pool.admitted.saturating_sub(self.0.into());
     }
 }
 
@@ -211,7 +214,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut pool = POOL.lock().unwrap();
-        pool.reserved -= u128::from(self.bytes);
+        pool.reserved = pool.reserved.saturating_sub(self.bytes.into());
         BALANCE.set(BALANCE.get() - i128::from(self.bytes));
         self.set_bytes(0);
         RELEASED.notify_all();

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use seamline_io::memory;
+use seamline_io::{PerProcess, memory};
 use seamline_model::Rect;
 
 /// The most that is kept for readers outside a job, such as an upload.
@@ -38,7 +38,8 @@ const SMALL_SHARE: u64 = 16;
 /// What an entry counts for besides its value.
 pub const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
-static CACHE: Mutex<Cache> = Mutex::new(Cache::new());
+/// A forked child may give back what only its parent has counted, so no sum goes below 0.
+static CACHE: PerProcess<Cache> = PerProcess::new(Cache::new);
 
 thread_local! {
     /// What this thread's tile has read whole, if the thread is in a [`Visit`].
@@ -379,7 +380,8 @@ impl Reader {
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        cache().lent -= self.0;
+        let mut cache = cache();
+        cache.lent = cache.lent.saturating_sub(self.0);
     }
 }
 
@@ -403,7 +405,8 @@ impl Room {
 
 impl Drop for Room {
     fn drop(&mut self) {
-        cache().in_the_making -= self.0;
+        let mut cache = cache();
+        cache.in_the_making = cache.in_the_making.saturating_sub(self.0);
     }
 }
 

@@ -7,7 +7,7 @@ pub use system::Watch;
 
 #[cfg(target_os = "linux")]
 mod system {
-    use std::collections::btree_map::{BTreeMap, Entry};
+    use std::collections::BTreeMap;
     use std::fs::File;
     use std::mem::MaybeUninit;
     use std::os::fd::{AsRawFd, OwnedFd};
@@ -15,16 +15,18 @@ mod system {
 
     use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+    use crate::PerProcess;
+
     /// This process's watcher, or `None` if the system's limit on them has been reached. A forked process needs its own,
     /// or it and its parent would take each other's events.
     fn watcher() -> Option<Arc<Mutex<Watcher>>> {
-        static WATCHERS: Mutex<BTreeMap<u32, Arc<Mutex<Watcher>>>> = Mutex::new(BTreeMap::new());
-        let mut watchers = WATCHERS.lock().unwrap();
-        if let Entry::Vacant(new) = watchers.entry(std::process::id()) {
+        static WATCHER: PerProcess<Option<Arc<Mutex<Watcher>>>> = PerProcess::new(|| None);
+        let mut watcher = WATCHER.lock().unwrap();
+        if watcher.is_none() {
             let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
-            new.insert(Arc::new(Mutex::new(Watcher { events, files: BTreeMap::new() })));
+            *watcher = Some(Arc::new(Mutex::new(Watcher { events, files: BTreeMap::new() })));
         }
-        watchers.get(&std::process::id()).cloned()
+        watcher.clone()
     }
 
     struct Watcher {

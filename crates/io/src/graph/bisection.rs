@@ -8,18 +8,17 @@
 
 use std::ffi::{c_uint, c_void};
 use std::ptr::null;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::time::Duration;
 
 use metis::option::{Opt, Seed, UFactor};
 use metis::{Idx, Real};
 
+use crate::PerProcess;
+
 /// `METIS_OP_PMETIS`.
 const RECURSIVE: c_uint = 0;
 
-/// METIS keeps its random state in a global, so calls take turns. This is the id of the process in which one is under
-/// way, or 0. A mutex would stay locked for ever in a child that is forked meanwhile.
-static CALLER: AtomicU32 = AtomicU32::new(0);
+/// METIS keeps its random state in a global, so calls take turns.
+static TURN: PerProcess<()> = PerProcess::new(|| ());
 
 unsafe extern "C" {
     fn libmetis__SetupCtrl(
@@ -59,9 +58,7 @@ pub fn bisect(starts: &[Idx], others: &[Idx], weights: &[Idx], share: Real, imba
     let (mut sides, mut shares, mut options) = (vec![0; starts.len() - 1], [share, 1.0 - share], [-1; metis::NOPTIONS]);
     (options[Seed::INDEX], options[UFactor::INDEX]) = (1, imbalance);
     let [starts, others, weights] = [starts, others, weights].map(<[Idx]>::as_ptr);
-    while CALLER.swap(std::process::id(), SeqCst) == std::process::id() {
-        std::thread::sleep(Duration::from_micros(100));
-    }
+    let turn = TURN.lock().unwrap();
     // SAFETY: the rows have been checked, and METIS only reads them. The other arrays have the lengths that it expects,
     // and all outlive the calls. The bisection frees the graph.
     let is_accepted = unsafe {
@@ -75,7 +72,7 @@ pub fn bisect(starts: &[Idx], others: &[Idx], weights: &[Idx], share: Real, imba
         }
         is_accepted
     };
-    CALLER.store(0, SeqCst);
+    drop(turn);
     assert!(is_accepted, "METIS has refused its options");
     sides
 }

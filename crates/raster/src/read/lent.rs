@@ -1,9 +1,9 @@
 //! An array that this process lends to its own jobs. It is read where it lies, and has a name as any raster has.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use seamline_io::Element;
+use seamline_io::{Element, PerProcess};
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{LENT_SCHEME, Place, Stamp};
 
@@ -11,7 +11,7 @@ use super::{Band, BandSink, Bytes, Source, Values, Version};
 use crate::rects::interleave;
 use crate::{Axes, Meaning};
 
-static LENT: Mutex<BTreeMap<String, Arc<Array>>> = Mutex::new(BTreeMap::new());
+static LENT: PerProcess<BTreeMap<String, Arc<Array>>> = PerProcess::new(BTreeMap::new);
 
 /// Values in memory, in this machine's byte order.
 pub struct Array {

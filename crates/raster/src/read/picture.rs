@@ -13,6 +13,7 @@ use super::blocks::{Decoded, Decoder, Layout, Packed};
 use super::scratch::BlockStore;
 use super::sidecars::Metadata;
 use super::{Source, Version, file};
+use crate::read::pool::with_pool;
 
 /// The size of the image is said within so many bytes, after any thumbnails and colour profiles.
 const HEAD_BYTES: u64 = 4 << 20;
@@ -105,7 +106,7 @@ impl Picture {
     fn values(&self, file: &[u8]) -> Outcome<Vec<u8>> {
         let mut values = vec![0; self.layout.extent.area() * self.layout.pixel_bytes()];
         let Some(mut png) = png(file).transpose()? else {
-            let decoded = jpeg_decoder::Decoder::new(file).decode()?;
+            let decoded = with_pool(|| jpeg_decoder::Decoder::new(file).decode())?;
             return Ok(Some(decoded).filter(|decoded| decoded.len() == values.len()).ok_or("it is damaged")?);
         };
         let frame = png.next_frame(&mut values)?;

@@ -8,10 +8,11 @@
 //! their own.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Condvar, LazyLock, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use seamline_io::PerProcess;
 use seamline_io::ahead;
 use seamline_io::pulse::{self, Pulse};
 
@@ -44,7 +45,7 @@ const REQUEST_MIN: Duration = Duration::from_millis(5);
 /// A reader that waits for a fetch passes on its signs of life so often.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-static QUEUE: LazyLock<Mutex<Queue>> = LazyLock::new(|| Queue::new(0).into());
+static QUEUE: PerProcess<Queue> = PerProcess::new(Queue::new);
 static FETCHED: Condvar = Condvar::new();
 
 /// An opened raster, a file or a mask of it, and the first row and column of a block.
@@ -54,8 +55,6 @@ pub(super) type Key = (u64, u64, [u64; 2]);
 type Fetch = Box<dyn FnOnce() -> Option<Packed> + Send>;
 
 struct Queue {
-    /// Whose it is. A forked worker has none of its parent's threads.
-    process: u32,
     /// Each with the number of its hint.
     blocks: BTreeMap<Key, (u64, Phase)>,
     /// Those that have yet to be fetched, by that number.
@@ -77,11 +76,7 @@ enum Phase {
 }
 
 fn queue() -> MutexGuard<'static, Queue> {
-    let (mut queue, process) = (QUEUE.lock().unwrap(), std::process::id());
-    if queue.process != process {
-        std::mem::forget(std::mem::replace(&mut *queue, Queue::new(process)));
-    }
-    queue
+    QUEUE.lock().unwrap()
 }
 
 /// Has a block of about so many bytes fetched, unless it has been announced already.
@@ -191,9 +186,8 @@ fn fetch_next() -> Option<()> {
 }
 
 impl Queue {
-    fn new(process: u32) -> Queue {
+    fn new() -> Queue {
         Queue {
-            process,
             blocks: BTreeMap::new(),
             waiting: BTreeMap::new(),
             hints: 0,
@@ -241,7 +235,7 @@ mod tests {
 
     #[test]
     fn a_newcomers_blocks_go_first_but_not_for_ever() {
-        let mut queue = Queue::new(0);
+        let mut queue = Queue::new();
         let [of_huge, of_newcomer] = [0, 1].map(|raster| Vec::from_iter((0..1000).map(|_| queue.number_hint(raster))));
         assert!(of_huge.is_sorted() && of_newcomer.is_sorted());
         assert_eq!(of_newcomer.iter().filter(|&&number| number < of_huge[0]).count() as u64, EARLY_BLOCKS);

@@ -11,7 +11,7 @@
 //! Nor can it fail a job. Its [limit](Limit) is found anew all the time, from what the node can spare and what is free
 //! just then, so it shrinks as anybody else fills the disk. A reader that is refused room does without.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,6 +20,7 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_io::PerProcess;
 use seamline_io::{Size, spare_disk};
 use seamline_model::{InputError, Rect};
 use twox_hash::XxHash3_64;
@@ -112,11 +113,9 @@ struct Segment {
 
 impl BlockStore {
     pub fn new() -> BlockStore {
-        /// By process, since a forked worker inherits this, and its parent's files with it.
-        static SHARED: Mutex<BTreeMap<u32, Weak<Mutex<Scratch>>>> = Mutex::new(BTreeMap::new());
+        static SHARED: PerProcess<Weak<Mutex<Scratch>>> = PerProcess::new(Weak::new);
         static RASTERS: AtomicU64 = AtomicU64::new(0);
-        let mut spaces = SHARED.lock().unwrap();
-        let shared = spaces.entry(std::process::id()).or_default();
+        let mut shared = SHARED.lock().unwrap();
         let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
         *shared = Arc::downgrade(&scratch);
         BlockStore {

@@ -1,16 +1,17 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::future::ready;
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as Key;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use seamline_io::PerProcess;
 use seamline_io::access;
 use seamline_io::pulse::Pulse;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -56,11 +57,11 @@ pub(super) struct Remote {
 
 /// This process's threads for requests. A forked process has none of its parent's, and must not wait for them to end.
 fn runtime() -> io::Result<Handle> {
-    static RUNTIMES: Mutex<BTreeMap<u32, Runtime>> = Mutex::new(BTreeMap::new());
-    let mut runtimes = RUNTIMES.lock().unwrap();
-    let runtime = match runtimes.entry(std::process::id()) {
-        Entry::Occupied(known) => known.into_mut(),
-        Entry::Vacant(new) => {
+    static RUNTIME: PerProcess<Option<Runtime>> = PerProcess::new(|| None);
+    let mut kept = RUNTIME.lock().unwrap();
+    let runtime = match &mut *kept {
+        Some(known) => known,
+        new @ None => {
             let threads = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, THREADS_MAX);
             new.insert(Builder::new_multi_thread().worker_threads(threads).thread_name("store").enable_all().build()?)
         }
@@ -123,10 +124,10 @@ impl Remote {
 
     /// See [`Place::get_each`](super::Place::get_each).
     pub fn start_to_get(&self, bytes_max: u64) -> io::Result<Pending<Option<Fetched>>> {
-        // By process and site, so that one which hangs holds up no other.
-        static TURNS: Mutex<BTreeMap<(u32, String), Arc<Turns>>> = Mutex::new(BTreeMap::new());
+        // By site, so that one which hangs holds up no other.
+        static TURNS: PerProcess<BTreeMap<String, Arc<Turns>>> = PerProcess::new(BTreeMap::new);
         let new = || Turns::new(if self.is_web_server() { 4 * WEB_REQUESTS_MAX } else { GETS_MAX }).into();
-        let turns = TURNS.lock().unwrap().entry((std::process::id(), self.site.clone())).or_insert_with(new).clone();
+        let turns = TURNS.lock().unwrap().entry(self.site.clone()).or_insert_with(new).clone();
         let line = turns.line_of(&Pulse::current());
         self.start(|it| async move {
             let _turn = turns.take(&line).await;

@@ -6,13 +6,14 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 
 use object_store::ObjectStore;
 use object_store::aws::S3CopyIfNotExists;
 use object_store::http::HttpBuilder;
 use object_store::list::PaginatedListStore;
 use object_store::multipart::MultipartStore;
+use seamline_io::PerProcess;
 
 use crate::environment::variable;
 pub(super) use crate::transport::{ANSWER, AS_DELETION, IF_GENERATION, IF_MATCH, root_cause};
@@ -118,10 +119,9 @@ struct Kept {
 
 /// A client is kept, and with it its connections, until its settings change.
 fn kept_client(site: &str, wanted: Use) -> io::Result<Client> {
-    static STORES: LazyLock<Mutex<HashMap<(String, u32), Kept>>> = LazyLock::new(Mutex::default);
+    static STORES: PerProcess<HashMap<String, Kept>> = PerProcess::new(HashMap::new);
     let mut stores = STORES.lock().unwrap();
-    // A forked process cannot use its parent's connections.
-    let kept = stores.entry((site.to_owned(), std::process::id())).or_default();
+    let kept = stores.entry(site.to_owned()).or_default();
     let is_first_use =
         Held::here().0.is_some_and(|held| held.lock().unwrap().insert(site.to_owned(), kept.holders.clone()).is_none());
     let epoch = Some(EPOCH.load(Ordering::SeqCst));

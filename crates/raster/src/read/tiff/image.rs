@@ -15,6 +15,7 @@ use tiff_reader::{ByteOrder, TiffFile, filters};
 
 use super::{explain, predictor};
 use crate::read::blocks::{Decoded, Decoder, Layout, Packed};
+use crate::read::pool::with_pool;
 use crate::read::stamps::{self, Stamped};
 use crate::rects;
 
@@ -210,7 +211,8 @@ impl TiffImage {
     fn decode_by_library(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
         let read =
             if self.is_luma_and_chroma() { TiffFile::read_decoded_window_bytes } else { TiffFile::read_window_bytes };
-        let values = read(&self.file, self.index, rect.top as usize, rect.left as usize, rect.height, rect.width);
+        let values =
+            with_pool(|| read(&self.file, self.index, rect.top as usize, rect.left as usize, rect.height, rect.width));
         let mut values = values.map_err(|error| explain(&self.object.place, error))?;
         if values.len() != rect.area() * self.layout.pixel_bytes() {
             return Err(self.object.place.invalid("a tile or a strip of it is damaged; write it again"));

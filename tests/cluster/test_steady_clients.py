@@ -43,10 +43,17 @@ while True:
         threading.Thread(target=carry, args=pair, daemon=True).start()
 """
 
+SILENT_PORTS = """
+import socket, sys
+held = [socket.create_server((host, int(port))) for host, port in (it.split(":") for it in sys.argv[1:])]
+print(flush=True)
+sys.stdin.read()
+"""
+
 
 @contextlib.contextmanager
-def tunnel(folder, address):
-    """As `ssh -L`: gives the start of a command whose whole network is one port, 127.0.0.1:7400, that leads to `address`."""
+def tunnel(folder, address, entrance="127.0.0.1:7400"):
+    """As `ssh -L`: gives the start of a command whose whole network is one port, which leads to `address`."""
     with contextlib.ExitStack() as stack:
 
         def relay(*before, ends):
@@ -66,7 +73,7 @@ def tunnel(folder, address):
             "-c",
             'ip link set lo up && exec "$@"',
             "sh",
-            ends=("127.0.0.1:7400", "tunnel"),
+            ends=(entrance, "tunnel"),
         )
         yield ["nsenter", "--target", str(inner.pid), "--user", "--net", "--preserve-credentials"]
 
@@ -80,6 +87,29 @@ def test_a_client_that_reaches_one_node_through_a_tunnel_gets_its_raster(calm, t
         command = jobs.command("label", "mosaic:64x64", "-o", tmp_path / "there.tif", *login)
         subprocess.run(inside + command, check=True, timeout=rig.HANG_SECONDS)
     assert (tmp_path / "there.tif").read_bytes() == (tmp_path / "alone.tif").read_bytes()
+
+
+def test_a_client_that_a_firewall_shows_one_node_of_many_gets_its_raster(up, tmp_path):
+    """Each of the others would hold a piece for over three seconds."""
+    if subprocess.run(["unshare", "--map-root-user", "--net", "ip", "link"], capture_output=True).returncode:
+        pytest.skip("needs network namespaces")
+    cluster = up(3, "--workers", 30, "--memory", "256MiB")
+    gate, *others = cluster.addresses()
+    login = "--cluster", f"https://{gate}", "--token-file", cluster.credentials / "operator.token"
+    label = "label", "mosaic:16x2100", "--max-rounds", 1
+    job = cluster.ask(*label, "-o", tmp_path / "direct.tif")[0]["job"]
+
+    def fetch(number):
+        subprocess.run(
+            inside + jobs.command("fetch", job, "-o", tmp_path / f"{number}.tif", *login), check=True, timeout=40
+        )
+        return (tmp_path / f"{number}.tif").read_bytes()
+
+    with tunnel(tmp_path, gate, entrance=gate) as inside:
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen([*inside, sys.executable, "-c", SILENT_PORTS, *others], **pipes) as firewall:
+            assert firewall.stdout.readline()
+            assert set(rig.side_by_side(fetch, range(6))) == {(tmp_path / "direct.tif").read_bytes()}
 
 
 def test_a_client_outlasts_the_node_in_its_url(up):

@@ -3,12 +3,15 @@
 //! A piece comes out the same whoever paints it, so it does no harm to ask twice. The piece of a node that has died or
 //! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is not asked again
 //! while any other can. If none can, a patient client waits for that to change, as the job's rounds would.
+//!
+//! A firewall may hide all nodes but the one in use. So that gets the first piece, and once any node has failed, pieces
+//! go only to those that answer.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{FutureExt, LocalBoxFuture};
+use futures_util::future::{FutureExt, LocalBoxFuture, join_all};
 use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use reqwest::Method;
 use seamline_io::OutputError;
@@ -76,6 +79,8 @@ enum News {
     Silent(Worker, Piece),
     /// A worker whose node was in trouble may be tried again.
     Rested(Worker),
+    /// The idle workers' nodes have been asked if they are alive.
+    RollCall { present: Vec<Worker>, absent: Vec<Worker> },
 }
 
 pub(super) struct Dealer<'a> {
@@ -147,6 +152,7 @@ impl<'a> Dealer<'a> {
         let mut expected: FuturesUnordered<LocalBoxFuture<'a, News>> = FuturesUnordered::new();
         let mut at_work = 0;
         let mut was_any_silent = false;
+        let (mut has_called_roll, mut is_calling_roll) = (false, false);
         loop {
             while let Some((piece, worker)) = self.waiting.front().zip(idle.front())
                 && ((piece.store_if_possible && worker.stores) || at_work < SENDERS_MAX)
@@ -155,7 +161,7 @@ impl<'a> Dealer<'a> {
                 expected.push(self.assign(worker, piece));
                 at_work += 1;
             }
-            if at_work == 0 {
+            if at_work == 0 && (self.waiting.is_empty() || !is_calling_roll) {
                 if was_any_silent {
                     self.silence_max *= 2;
                 }
@@ -178,6 +184,14 @@ impl<'a> Dealer<'a> {
                 }
                 News::Rested(worker) => {
                     idle.push_back(worker);
+                    continue;
+                }
+                News::RollCall { present, absent } => {
+                    is_calling_roll = false;
+                    idle.extend(present);
+                    expected.extend(
+                        absent.into_iter().map(|worker| self.place.rest(worker).map(News::Rested).boxed_local()),
+                    );
                     continue;
                 }
             };
@@ -204,6 +218,12 @@ impl<'a> Dealer<'a> {
                     self.put_up_with(error)?;
                     self.waiting.push_front(piece);
                     expected.push(self.place.rest(worker).map(News::Rested).boxed_local());
+                    if let Place::Cluster(remote) = self.place
+                        && !has_called_roll
+                    {
+                        (has_called_roll, is_calling_roll) = (true, true);
+                        expected.push(remote.call_roll(std::mem::take(&mut idle)).boxed_local());
+                    }
                 }
                 Err(failure) => return Err(failure),
             }
@@ -344,11 +364,10 @@ impl Storing {
 impl Place {
     /// Every node's first thread comes before any node's second, so that a few pieces go to as many nodes.
     async fn workers(&self, per_thread: usize) -> Result<Vec<Worker>, Error> {
-        let mut nodes: Vec<(String, usize)> = match self {
+        let nodes: Vec<(String, usize)> = match self {
             Place::Alone(settings, _) => vec![(String::new(), settings.threads)],
             Place::Cluster(remote) => remote.painters().await?,
         };
-        nodes.sort_by_cached_key(|_| machine::random());
         let mut workers = Vec::new();
         for turn in (0..WORKERS_MAX).take(nodes.iter().map(|(_, threads)| threads * per_thread).max().unwrap_or(0)) {
             let having_it = nodes.iter().filter(|(_, threads)| turn < threads * per_thread);
@@ -370,18 +389,27 @@ impl Place {
 }
 
 impl Remote {
-    /// The address and the threads of each node that is up. A client that comes through a tunnel may reach none by its
-    /// own address, and then has the tunnel stand for them.
+    /// The address and the threads of each node that is up: the one in use, and the others in random order. A client
+    /// that comes through a tunnel may reach none by its own address, and then has the tunnel stand for them.
     async fn painters(&self) -> Result<Vec<(String, usize)>, Error> {
         let (asked, members) =
             self.persist(async |node| Ok((node.to_owned(), self.nodes.members(node).await?))).await?;
-        let is_direct = members.iter().any(|it| it.address == asked);
-        let up = Vec::from_iter(members.into_iter().filter(|it| it.up).map(|it| (it.address, it.threads as usize)));
+        let mut up = Vec::from_iter(members.into_iter().filter(|it| it.up).map(|it| (it.address, it.threads as usize)));
+        up.sort_by_cached_key(|(node, _)| (*node != asked, machine::random()));
+        let is_direct = up.iter().any(|(node, _)| *node == asked);
         let pings = FuturesUnordered::from_iter(up.iter().map(|(node, _)| self.nodes.ping(node)));
         if is_direct || pings.any(async |answer| answer.is_some()).await {
             return Ok(up.clone());
         }
         Ok(Vec::from_iter(up.iter().map(|&(_, threads)| threads).min().map(|threads| (asked, threads))))
+    }
+
+    async fn call_roll(&self, workers: VecDeque<Worker>) -> News {
+        let nodes = BTreeSet::from_iter(workers.iter().map(|worker| worker.node.clone()));
+        let answers = join_all(nodes.into_iter().map(async |node| self.nodes.ping(&node).await.map(|_| node))).await;
+        let alive = BTreeSet::from_iter(answers.into_iter().flatten());
+        let (present, absent) = workers.into_iter().partition(|worker| alive.contains(&worker.node));
+        News::RollCall { present, absent }
     }
 
     /// What a node says while it paints a piece, for as long as that node is alive.

@@ -20,15 +20,21 @@ const SIGNALS_EVERY: Duration = Duration::from_millis(50);
 /// An iterator over the work's events. After the last, it has a result.
 #[pyclass(frozen)]
 pub struct Call {
-    events: Mutex<Receiver<Value>>,
+    events: Mutex<Receiver<Message>>,
     thread: Mutex<Option<JoinHandle<Result<Value, Failure>>>>,
     interrupt: Interrupt,
+}
+
+enum Message {
+    Event(Value),
+    /// The work waits until this is dropped, which says that Python has dealt with every event before it.
+    Barrier(Sender<()>),
 }
 
 /// The work's end of a [`Call`].
 #[derive(Clone)]
 pub struct Caller {
-    events: Sender<Value>,
+    events: Sender<Message>,
     interrupt: Interrupt,
 }
 
@@ -56,7 +62,8 @@ impl Call {
         loop {
             python.check_signals()?;
             match python.detach(|| self.events.lock().unwrap().recv_timeout(SIGNALS_EVERY)) {
-                Ok(event) => return Ok(Some(pythonize(python, &event)?)),
+                Ok(Message::Event(event)) => return Ok(Some(pythonize(python, &event)?)),
+                Ok(Message::Barrier(_waiting)) => python.check_signals().inspect_err(|_| self.interrupt.raise())?,
                 Err(RecvTimeoutError::Disconnected) => return Ok(None),
                 Err(RecvTimeoutError::Timeout) => {}
             }
@@ -80,7 +87,7 @@ impl Call {
 impl Caller {
     fn send(&self, event: Value) {
         // A caller who no longer listens has raised the interrupt.
-        let _ = self.events.send(event);
+        let _ = self.events.send(Message::Event(event));
     }
 }
 
@@ -101,6 +108,13 @@ impl Frontend for Caller {
     fn notes(&self) -> impl Fn(&str) + Send + Sync + 'static {
         let caller = self.clone();
         move |line: &str| caller.send(json!({"event": "note", "text": with_keywords(line)}))
+    }
+
+    fn catch_up(&self) {
+        let (barrier, passed) = mpsc::channel();
+        let _ = self.events.send(Message::Barrier(barrier));
+        let is_behind = || passed.recv_timeout(SIGNALS_EVERY) == Err(RecvTimeoutError::Timeout);
+        seamline_io::pulse::excused(|| while is_behind() && self.interrupt.check().is_ok() {});
     }
 
     fn interrupt(&self) -> Interrupt {

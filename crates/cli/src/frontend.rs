@@ -23,6 +23,9 @@ pub trait Frontend {
     /// What ends the waiting early, with nothing written.
     fn interrupt(&self) -> Interrupt;
 
+    /// Waits until it has dealt with all that it was told, since any of that may make it interrupt.
+    fn catch_up(&self) {}
+
     /// Whether it puts `done` into words. That event then also has the classes' `shares`.
     fn shows_a_summary(&self) -> bool {
         false

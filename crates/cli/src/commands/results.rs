@@ -51,6 +51,7 @@ pub fn fetch(
 
 /// Puts some files in place, unless the frontend has interrupted. Gives their names.
 pub fn publish(prepared: Prepared, frontend: &impl Frontend) -> Result<(String, Written), Failure> {
+    frontend.catch_up();
     frontend.interrupt().check()?;
     Ok(prepared.commit_and_identify()?)
 }

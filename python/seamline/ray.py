@@ -134,17 +134,13 @@ def start(
     if running.asked_for() != plan.asked_for():
         fix = "call start with those and stop that cluster, before you start it with others"
         raise BadInput(f"the nodes of {folder} are running with {' '.join(running.asked_for())}; {fix}")
-    # Once for this folder, and never by an actor: Ray would repeat that on machines whose disks are empty.
-    if not known.get("created"):
-        ray.get(supervisor.create.remote())
-        save(listing, known | {"created": True})
     cluster = Cluster(Client(home), supervisor)
     # A new cluster needs all its founders, and any other a majority of them.
     needed = len(founders) // 2 + 1 if known.get("created") else len(founders)
     try:
         for complaint in wait(cluster, listing, needed, timeout):
             warnings.warn(f"{complaint}; the others go on without it", stacklevel=2)
-    except Failed:
+    except BaseException:
         if running.call == plan.call:
             cluster.stop()
         raise
@@ -180,17 +176,25 @@ def wait(cluster: Cluster, listing: Path, needed: int, timeout: float) -> list[s
         nodes = cluster.nodes()
         everybody = [node["address"] for node in nodes]
         if nodes:
-            save(listing, known | {"nodes": [{"name": address, "address": address} for address in everybody]})
+            known["nodes"] = [{"name": address, "address": address} for address in everybody]
+            save(listing, known)
         last_words |= {node["address"]: node["last_words"] for node in nodes if node["restarted"] >= 2 and node["last_words"]}
         broken = {it: f"the node at {it} cannot start: {last_words[it]}" for it in everybody if it in last_words}
-        if broken and len(nodes) - len(broken) < needed:
+        others = [node for node in nodes if node["address"] not in broken]
+        if broken and len(others) < needed:
             raise Failed(next(iter(broken.values())))
-        with contextlib.suppress(Failed):
-            up = {node["address"] for node in cluster.client.nodes() if node["up"]} if nodes else set()
-            if up and len(up - set(broken)) >= len(nodes) - len(broken):
-                return [complaint for address, complaint in broken.items() if address not in up]
+        if others and all(node["pid"] for node in others):
+            # Once for this folder, and never by an actor: Ray would repeat that on machines whose disks are empty.
+            if not known.get("created") and ray.get(cluster._supervisor.create.remote()):
+                known["created"] = True
+                save(listing, known)
+            with contextlib.suppress(Failed):
+                up = {node["address"] for node in cluster.client.nodes() if node["up"]} if known.get("created") else set()
+                if len(up - set(broken)) >= len(others):
+                    return [complaint for address, complaint in broken.items() if address not in up]
         if time.monotonic() > deadline:
-            raise Failed(f"the nodes have not found each other in {timeout} s; see node.log in their data folders")
+            reasons = (f"at {node['address']}, {node['last_words']}" for node in nodes if node["last_words"])
+            raise Failed(f"the nodes have not found each other in {timeout} s; {next(reasons, 'see node.log in their data folders')}")
         time.sleep(LOOK_EVERY_SECONDS / 4)
 
 
@@ -218,6 +222,9 @@ class Supervisor:
     def __init__(self, plan: Plan, key: bytes) -> None:
         self.plan, self.key = plan, key
         self.keepers: dict[str, Any] = {}
+        self.pings: dict[str, Any] = {}
+        """The question to each keeper that has not been answered yet."""
+        self.deaths: collections.Counter[str] = collections.Counter()
         self.lock, self.is_stopped = threading.Lock(), False
         self.place()
         threading.Thread(target=self.watch, daemon=True).start()
@@ -234,7 +241,18 @@ class Supervisor:
                 # One for each host, and the one that has a keeper already if there is a choice.
                 chosen = {alive[id]: id for id in sorted(alive, key=lambda id: (id in self.keepers, id))}
                 alive = {id: host for host, id in chosen.items()}
-            self.keepers = {id: self.keepers.get(id) or self.keeper(id, alive) for id in alive}
+            self.keepers = {id: self.keepers[id] if self.has_keeper(id) else self.keeper(id, alive) for id in alive}
+            self.pings = {id: self.pings.get(id) or keeper.ping.remote() for id, keeper in self.keepers.items()}
+
+    def has_keeper(self, id: str) -> bool:
+        """Ray does not restart one that could not be made, as on a machine that has yet to get this package."""
+        if id in self.pings and ray.wait([self.pings[id]], timeout=0)[0]:
+            try:
+                ray.get(self.pings.pop(id))
+            except ray.exceptions.RayError:
+                self.deaths[id] += 1
+                return False
+        return id in self.keepers
 
     def keeper(self, id: str, alive: dict[str, str]) -> Any:
         core = without_workers(alive, self.plan.workers)
@@ -252,28 +270,32 @@ class Supervisor:
     def running_plan(self) -> Plan:
         return self.plan
 
-    def create(self) -> None:
+    def create(self) -> bool:
         core = without_workers(ray_nodes(), self.plan.workers)
-        ray.get(next(keeper for id, keeper in self.keepers.items() if id in core).create.remote())
+        return any(ray.get(keeper.create.remote()) for id, keeper in self.keepers.items() if id in core)
 
     def survey(self) -> list[dict[str, Any]]:
-        return answers([keeper.describe.remote() for keeper in self.keepers.values()])
+        found = []
+        for id, question in [(id, keeper.describe.remote()) for id, keeper in self.keepers.items()]:
+            try:
+                found.append(ray.get(question))
+            except ray.exceptions.RayError as error:
+                if host := ray_nodes().get(id):
+                    found.append(description(f"{host}:{self.plan.port}", None, self.deaths[id], f"error: {error}"))
+        return found
 
     def stop(self) -> None:
         with self.lock:
             self.is_stopped = True
-            answers([keeper.stop.remote() for keeper in self.keepers.values()])
+            for stopping in [keeper.stop.remote() for keeper in self.keepers.values()]:
+                with contextlib.suppress(ray.exceptions.RayError):
+                    ray.get(stopping)
             for keeper in self.keepers.values():
                 ray.kill(keeper)
 
 
-def answers(questions: list[Any]) -> list[Any]:
-    """From those that are alive."""
-    found = []
-    for question in questions:
-        with contextlib.suppress(ray.exceptions.RayError):
-            found.append(ray.get(question))
-    return found
+def description(address: str, pid: int | None, restarted: int, last_words: str | None) -> dict[str, Any]:
+    return {"address": address, "pid": pid, "restarted": restarted, "last_words": last_words}
 
 
 def temporary_file_with(key: bytes) -> Path:
@@ -292,76 +314,91 @@ def lock_folder(home: Path) -> IO[str]:
     return lock
 
 
-def take_slot(data: str, host: str, slots: int) -> tuple[int, Path, IO[str]]:
-    """The first of a host's folders that no other keeper has: its number, its path, and the lock that keeps it ours.
-
-    The keepers of a Ray cluster that has lost its head hold theirs for another minute, and are waited for.
-    """
-    while True:
-        for slot in range(slots):
-            home = Path(data, f"{host}-{slot}" if slot else host)
-            with contextlib.suppress(BlockingIOError):
-                return slot, home, lock_folder(home)
-        time.sleep(LOOK_EVERY_SECONDS)
-
-
 @ray.remote(num_cpus=0, max_restarts=-1)
 class Keeper:
-    """Runs one node, and runs it again whenever it ends."""
+    """Runs one node, and runs it again whenever it ends. Whatever keeps it from starting is tried again too."""
 
     def __init__(self, plan: Plan, key: bytes, host: str, slots: int, seeds: list[str], is_worker: bool) -> None:
-        slot, home, self.claim = take_slot(plan.data, host, slots)
-        self.address = f"{host}:{plan.port + PORTS_PER_NODE * slot}"
-        self.log, self.key, self.key_file = home / "node.log", key, temporary_file_with(key)
-        self.data = home / "node"
-        own = {"data": self.data, "listen": self.address, "machine": home.name if plan.is_trial else host}
-        own |= {"join": ",".join(seeds), "cluster_id": plan.cluster_id}
-        self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options, *plan.private]
+        self.plan, self.key, self.host, self.slots, self.slot = plan, key, host, slots, 0
+        common = flags({"join": ",".join(seeds), "cluster_id": plan.cluster_id})
+        self.command = [*RELAUNCH, "node", "--until-stdin-closes", *common, *plan.options, *plan.private]
         self.command += ["--worker"] * is_worker
         self.lock, self.is_stopped, self.restarted = threading.Lock(), False, 0
+        self.claim: IO[str] | None = None
+        self.key_file: Path | None = None
+        self.process: subprocess.Popen[bytes] | None = None
         self.obstacle: str | None = None
-        self.process = self.spawn()
+        self.attempt()
         threading.Thread(target=self.keep, daemon=True).start()
 
-    def create(self) -> None:
-        subprocess.run([*RELAUNCH, "cluster", "create", "--data", self.data], check=True, capture_output=True)
+    def home(self) -> Path:
+        return Path(self.plan.data, f"{self.host}-{self.slot}" if self.slot else self.host)
+
+    def address(self) -> str:
+        return f"{self.host}:{self.plan.port + PORTS_PER_NODE * self.slot}"
+
+    def ping(self) -> None:
+        """Fails if Ray has given up on this actor."""
+
+    def create(self) -> bool:
+        if self.process:
+            subprocess.run([*RELAUNCH, "cluster", "create", "--data", self.home() / "node"], check=True, capture_output=True)
+        return self.process is not None
+
+    def take_slot(self) -> IO[str]:
+        """Locks the first of this host's folders that no other keeper has."""
+        for self.slot in range(self.slots):
+            with contextlib.suppress(BlockingIOError):
+                return lock_folder(self.home())
+        raise BlockingIOError(f"{self.home()} is in use by the nodes of an earlier start")
 
     def spawn(self) -> subprocess.Popen[bytes]:
+        self.claim = self.claim or self.take_slot()
         # The disk may have been replaced, or the temporary folder cleaned.
         if not Path(self.claim.name).exists():
-            self.claim = lock_folder(self.log.parent)
-        if not self.key_file.exists():
+            self.claim = lock_folder(self.home())
+        if not (self.key_file and self.key_file.exists()):
             self.key_file = temporary_file_with(self.key)
-        command = self.command + flags({"credentials": self.key_file})
+        machine = self.home().name if self.plan.is_trial else self.host
+        own = {"data": self.home() / "node", "listen": self.address(), "machine": machine, "credentials": self.key_file}
         # The pipe closes however this actor dies, so no node outlives its keeper.
-        with self.log.open("ab") as log:
-            return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+        with (self.home() / "node.log").open("ab") as log:
+            return subprocess.Popen(self.command + flags(own), stdin=subprocess.PIPE, stdout=log, stderr=log)
+
+    def attempt(self) -> bool:
+        """False if it has to wait for its folder, which the keepers of a Ray that has lost its head hold for another minute."""
+        try:
+            self.process, self.obstacle = self.spawn(), None
+        except (OSError, ValueError) as error:
+            self.obstacle = f"error: {error}"
+            return not isinstance(error, BlockingIOError)
+        return True
 
     def keep(self) -> None:
         while True:
-            self.process.wait()
+            if self.process:
+                self.process.wait()
             time.sleep(RESTART_AFTER_SECONDS)
             with self.lock:
                 if self.is_stopped:
                     return
-                try:
-                    self.process, self.obstacle = self.spawn(), None
-                except OSError as error:
-                    self.obstacle = f"error: {error}"
-                self.restarted += 1
+                self.restarted += self.attempt()
 
     def describe(self) -> dict[str, Any]:
         lines = []
-        if self.process.poll() is not None:
+        if self.process and self.process.poll() is not None:
             with contextlib.suppress(OSError):
-                lines = self.log.read_text(errors="replace").strip().splitlines()
+                lines = (self.home() / "node.log").read_text(errors="replace").strip().splitlines()
         last_words = next((line for line in reversed(lines[-9:]) if line.startswith("error")), self.obstacle)
-        return {"address": self.address, "pid": self.process.pid, "restarted": self.restarted, "last_words": last_words}
+        return description(self.address(), self.process.pid if self.process else None, self.restarted, last_words)
 
     def stop(self) -> None:
         with self.lock:
             self.is_stopped = True
-            self.process.kill()
-            self.process.wait()
-            shutil.rmtree(self.key_file.parent, ignore_errors=True)
-            self.claim.close()
+            if self.process:
+                self.process.kill()
+                self.process.wait()
+            if self.key_file:
+                shutil.rmtree(self.key_file.parent, ignore_errors=True)
+            if self.claim:
+                self.claim.close()

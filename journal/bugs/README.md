@@ -591,6 +591,11 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U201: an error described another user's map](U201-an-error-described-anothers-map.md)
 - [U202: sharing one job showed the earlier `.vrt` of its name](U202-the-pieces-of-an-earlier-vrt.md)
 - [U203: a late `share` undid an `unshare`](U203-a-late-share.md)
+- [U210. Behind a slow `progress` function, Ctrl-C came too late](U210-ctrl-c-behind-slow-progress.md)
+- [U211. On Ray, a `data` folder that could not be made was never recovered from](U211-a-keeper-that-never-began.md)
+- [U212. A client that reached only one node of many often got no raster](U212-one-node-through-a-firewall.md)
+- [U301. A forked worker hung on a JPEG or a Zarr](U301-a-forked-worker-without-its-pool.md)
+- [U302. `SEAMLINE_TOKEN_FILE` shut a user out of their own cluster's folder](U302-another-clusters-token-file.md)
 - [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
 - [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)
 - [V3. A road narrower than a pixel became scattered dashes](V3-a-road-in-dashes.md)

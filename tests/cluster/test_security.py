@@ -108,6 +108,16 @@ def test_the_program_says_what_is_wrong_with_its_token(locked, foreign):
     assert jobs.run("jobs", "--cluster", locked.folder, env={"SEAMLINE_TOKEN": stranger}).returncode == 0
 
 
+def test_a_token_file_in_the_environment_counts_only_for_its_own_cluster(locked, foreign, tmp_path):
+    def add_a_user(file):
+        return jobs.run("user", "add", "filed", "--cluster", locked.folder, env={"SEAMLINE_TOKEN_FILE": str(file)})
+
+    (tmp_path / "token").write_text(add(locked, "filing"))
+    assert "filing is a user" in add_a_user(tmp_path / "token").stderr
+    assert "No such file" in add_a_user(tmp_path / "missing").stderr
+    assert add_a_user(foreign / "operator.token").returncode == 0
+
+
 def test_a_token_is_not_sent_to_a_server_of_another_cluster(locked, foreign):
     """The impostor has a good certificate of its own, and shows our authority's beside it."""
     (foreign / "impostor.pem").write_text((foreign / "cluster.key").read_text() + (locked.credentials / "ca.pem").read_text())

@@ -14,7 +14,6 @@ use crate::terminal;
 
 /// The variable that stands in for `--cluster`.
 pub const CLUSTER_VARIABLE: &str = "SEAMLINE_CLUSTER";
-const TOKEN_FILE_VARIABLE: &str = "SEAMLINE_TOKEN_FILE";
 
 /// What can keep a question to a cluster waiting.
 pub const AWAITED: &str = "the cluster, or for the disk of its folder or of the token";
@@ -22,9 +21,10 @@ pub const AWAITED: &str = "the cluster, or for the disk of its folder or of the 
 /// How every command that talks to a cluster is told who is asking.
 #[derive(clap::Args, Clone, Default, Deserialize)]
 pub struct Login {
-    /// A file with your token [default: the token in SEAMLINE_TOKEN, or the operator's in the cluster's folder]
+    /// A file with your token [default: SEAMLINE_TOKEN_FILE, the token in SEAMLINE_TOKEN, or the operator's in the
+    /// cluster's folder]
     // No flag takes the token itself, since anybody can read a command line.
-    #[arg(long, value_name = "FILE", env = TOKEN_FILE_VARIABLE)]
+    #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
 }
 
@@ -34,8 +34,7 @@ impl Login {
         let address = address.map(str::to_owned).or_else(usual_cluster);
         let address = address
             .ok_or_else(|| Failure::BadInput(format!("give --cluster an address, or set {CLUSTER_VARIABLE}")))?;
-        let token_file = self.token_file.clone().or_else(|| env::var_os(TOKEN_FILE_VARIABLE).map(PathBuf::from));
-        let token = token_file.as_deref().map(Token::read).transpose().map_err(Failure::BadInput)?;
+        let token = self.token_file.as_deref().map(Token::read).transpose().map_err(Failure::BadInput)?;
         let note = frontend.notes();
         let explain = move |why: &str| note(&format!("waiting for the cluster: {why}"));
         Ok(Client::connect(&address, token)?.explaining(explain).heeding(frontend.interrupt()))

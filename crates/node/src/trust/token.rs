@@ -34,8 +34,11 @@ impl Token {
         text.and_then(|text| text.parse()).map_err(|why| format!("{name}: {why}"))
     }
 
-    /// The one in the [environment](Token::VARIABLE), if any.
+    /// The one in the file that the environment names, or else in the [environment](Token::VARIABLE) itself, if any.
     pub fn from_environment() -> Result<Option<Token>, String> {
+        if let Some(file) = std::env::var_os("SEAMLINE_TOKEN_FILE").filter(|file| !file.is_empty()) {
+            return Token::read(file.as_ref()).map(Some);
+        }
         let text = std::env::var(Token::VARIABLE).ok().filter(|text| !text.is_empty());
         text.map(|text| text.parse().map_err(|why| format!("{}: {why}", Token::VARIABLE))).transpose()
     }

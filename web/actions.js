@@ -1,7 +1,7 @@
 // What the page can do besides looking: log in, cancel a job, and download labels.
 
 import { LOGIN_KEY, login, ownPage, request } from "./api.js";
-import { element, hasEnded } from "./tables.js";
+import { element, hasEnded, hasMap } from "./tables.js";
 
 // The file is not compressed, and the browser holds all of it.
 const DOWNLOAD_PIXELS_MAX = 8192 * 8192;
@@ -29,14 +29,15 @@ export class Actions {
     atlas.map.on("zoomstart", () => (parts.outcome.textContent = ""));
   }
 
-  show(job) {
-    const { name, role } = login();
+  show(job, me) {
+    // Another user may have logged in at another port since, with the same cookie.
+    const { name, role } = login().name === me.name ? login() : {};
     const mayCancel = !hasEnded(job) && (role === "operator" || (role === "user" && name === job.user));
     if (job.job !== this.#job?.job) this.parts.outcome.textContent = "";
     if (job.job !== this.#job?.job || !mayCancel) this.#askToConfirm(false);
     this.#job = job;
     this.parts.cancelling.hidden = !mayCancel;
-    this.parts.download.hidden = !(job.goal === "label" && job.grid && job.saved_round > 0);
+    this.parts.download.hidden = !(job.goal === "label" && hasMap(job) && job.saved_round > 0);
   }
 
   #askToConfirm(isAsked) {

@@ -26,21 +26,27 @@ export async function request(path, options = {}) {
 
 export const get = async (path, options) => (await request(path, options)).json();
 
-// Gives each of a job's rounds to `take`, once and in order, until the job ends or `signal` aborts.
-export async function followRounds(job, take, signal) {
-  let from = 1;
-  while (!signal.aborted) {
+// Gives each of a job's rounds to `take`, once and in order, until the job ends or `signal` aborts. A browser has six
+// connections to a node for all its tabs, so the stream is left as soon as it has given the round that `saved` names.
+export async function followRounds(job, saved, take, signal) {
+  for (let from = 1; !signal.aborted; await sleep(1000)) {
+    if (from > saved()) continue;
+    const stream = new AbortController();
+    const limit = setTimeout(() => stream.abort(), 30_000);
     try {
-      for await (const event of lines(await request(`jobs/${job}/events?from=${from}`, { signal }))) {
-        if (["done", "failed", "cancelled"].includes(event.event)) return;
+      for await (const event of lines(await request(`jobs/${job}/events?from=${from}`, { signal: stream.signal }))) {
+        if (signal.aborted || ["done", "failed", "cancelled"].includes(event.event)) return;
         if (event.event !== "round") continue;
         from = event.round + 1;
         take(event);
+        if (from > saved()) break;
       }
     } catch {
       // The stream is resumed where it broke off. The alarm is the polling's business.
+    } finally {
+      clearTimeout(limit);
+      stream.abort();
     }
-    await sleep(1000);
   }
 }
 

@@ -3,7 +3,7 @@
 
 import { get, ownPage, request } from "./api.js";
 import { COLOURS, imageOf } from "./progress.js";
-import { element, number } from "./tables.js";
+import { element, hasMap, number } from "./tables.js";
 
 const SIDE = 256;
 const NOTHING = 255;
@@ -89,7 +89,7 @@ export class Atlas {
     const href = new URL(`v1/jobs/${job.job}/map.tif`, location).href;
     if (address.value !== href) address.value = href;
     address.parentElement.hidden = !(job.state === "done" && job.goal === "label");
-    if (!job.grid || job.saved_round === this.#shown.saved || this.#isBusy || this.#isLoading()) return;
+    if (!hasMap(job) || job.saved_round === this.#shown.saved || this.#isBusy || this.#isLoading()) return;
     this.#isBusy = true;
     const best = await get(`jobs/${job.job}/map`).catch(() => null);
     this.#isBusy = false;
@@ -103,7 +103,7 @@ export class Atlas {
 
   // Until a round is saved the tiles are all that there is to see. After that they are shown on request.
   showTiles(job, progress) {
-    if (job.job !== this.#job.job) return;
+    if (job.job !== this.#job.job || !hasMap(job)) return;
     const { tiles, tileLegend } = this.parts;
     const hasLabels = this.#layers.length > 0;
     tiles.parentElement.hidden = !hasLabels || job.state !== "running";
@@ -140,8 +140,8 @@ export class Atlas {
     this.#layers.splice(0).forEach((layer) => layer.remove());
     this.#tiles?.remove();
     this.#showGuide();
-    atlas.hidden = !job.grid;
-    if (!job.grid) return;
+    atlas.hidden = !hasMap(job);
+    if (atlas.hidden) return;
     const { height, width } = job.grid.shape;
     const bounds = [[0, 0], [-height, width]];
     this.#tiles = L.imageOverlay("data:,", bounds, { className: "tiles" });

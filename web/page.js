@@ -39,7 +39,7 @@ function passesFilter(job) {
   const words = part("search").value.toLowerCase().split(" ");
   const states = part("state").value;
   const isInState = !states || states.split(" ").includes(job.state);
-  return words.every((word) => text.includes(word)) && isInState && (!part("mine").checked || job.user === me);
+  return words.every((word) => text.includes(word)) && isInState && (!part("mine").checked || job.user === me.name);
 }
 
 async function showJob() {
@@ -52,12 +52,13 @@ async function showJob() {
     followed?.stop.abort();
     followed = { job: job.job, stop: new AbortController() };
     charts.clear();
-    followRounds(job.job, (report) => charts.add(report), followed.stop.signal);
+    const saved = () => jobs.find((it) => it.job === job.job)?.saved_round ?? 0;
+    followRounds(job.job, saved, (report) => charts.add(report), followed.stop.signal);
     part("title").textContent = job.name ?? job.model;
-    part("about").textContent = about(job);
     showFigures(part("figures"), job, null);
   }
-  actions.show(job);
+  if (part("about").textContent !== about(job)) part("about").textContent = about(job);
+  actions.show(job, me);
   atlas.follow(job);
   const tiles = await progress.of(job);
   if (job.job !== followed.job) return;
@@ -87,9 +88,17 @@ function showLogin(isNeeded) {
   if (isNeeded) part("summary").textContent = "";
 }
 
+// All that the page holds is one user's, so it starts afresh once the session has ended or is another's.
+function belongTo(user) {
+  if (me && (me.name !== user?.name || me.role !== user.role)) {
+    document.body.style.display = "none";
+    location.reload();
+  }
+  me ??= user;
+}
+
 async function refresh() {
-  const [node, nodes, user] = await Promise.all([get("node", { signal: AbortSignal.timeout(5000) }), get("nodes"), get("session")]);
-  me = user.name;
+  const [node, nodes] = await Promise.all([get("node", { signal: AbortSignal.timeout(5000) }), get("nodes"), get("session").then(belongTo)]);
   showLogin(false);
   // Without a leader, a node shows its jobs only to the first operator. The others are told why.
   let refusal = [];
@@ -109,7 +118,10 @@ async function refreshOrSayWhy() {
   try {
     await refresh();
   } catch (error) {
-    if (error.kind === "unauthorized") showLogin(true);
+    if (error.kind === "unauthorized") {
+      belongTo(null);
+      showLogin(true);
+    }
     raiseAlarm(error.kind === "unauthorized" ? [] : [`This node does not answer (${error.message}). Any other serves this page too.`]);
   }
 }

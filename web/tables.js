@@ -20,10 +20,17 @@ const date = (job) => new Date(1000 * job.submitted).toLocaleString("en-GB", { d
 // From a job's submission to its last round, or to now if it has not ended.
 const elapsed = (job) => (hasEnded(job) ? job.seconds : Math.max(job.seconds, Date.now() / 1000 - job.submitted));
 
+// An update solves only a few tiles. Its settings have a labeling's as their `config`, beside its `plan`.
+const isUpdate = (job) => "config" in job.settings;
+
+export const hasMap = (job) => Boolean(job.grid) && !isUpdate(job);
+
 export function about(job) {
-  const settings = Object.entries(job.settings).map(([name, value]) => `${name} ${value}`);
+  const { config, plan, ...others } = job.settings;
+  const settings = Object.entries(isUpdate(job) ? { ...others, ...config } : job.settings).map(([name, value]) => `${name} ${value}`);
   const shared = job.shared_with.length ? ` · shared with ${job.shared_with.join(", ").replace("*", "all users")}` : "";
-  return `${job.goal} ${job.model} · job ${job.job} of ${job.user}, ${date(job)}${shared}\n${settings.join(" · ")}`;
+  const update = isUpdate(job) ? "\nThis is an update, so its labels are only in the map that it updates." : "";
+  return `${job.goal} ${job.model} · job ${job.job} of ${job.user}, ${date(job)}${shared}\n${settings.join(" · ")}${update}`;
 }
 
 function size(bytes) {

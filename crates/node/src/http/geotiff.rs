@@ -14,7 +14,7 @@ use serde::Deserialize;
 use super::caller::Looking;
 use super::extract::Job;
 use super::openapi::Binary;
-use super::results::{Decoder, garbled};
+use super::results::{Decoder, garbled, no_labels};
 use crate::api::{Error, JobId, Window};
 use crate::service::Service;
 
@@ -52,7 +52,7 @@ pub(super) async fn geotiff(
 ) -> Result<Response, Error> {
     let (window, best) = (wanted.window.as_deref().map(str::parse).transpose()?, service.best(job).await?);
     let (Task::LabelGrid(_), Some(shape)) = (&best.task, best.model.shape()) else {
-        return Err(Error::Invalid(format!("job {job} does not label a grid; use seamline fetch")));
+        return Err(no_labels(job, &best.task));
     };
     let window = window.unwrap_or(Window(shape.rect())).within(&best.model)?;
     let tiff = Sketch::geotiff(&best.model, window, best.report_for_files())?;

@@ -88,6 +88,14 @@ impl Decoder {
     }
 }
 
+/// Why a job has no window of labels to give.
+pub(super) fn no_labels(job: JobId, task: &Task) -> Error {
+    Error::Invalid(match task {
+        Task::UpdateGrid(_) => format!("job {job} is an update, so its labels are only in the map that it updates"),
+        _ => format!("job {job} does not label a grid; use seamline fetch"),
+    })
+}
+
 pub(super) fn garbled() -> Error {
     Error::Unavailable("an output is garbled".into())
 }
@@ -136,7 +144,7 @@ pub(super) async fn labels(
     let window = wanted.window.as_deref().map(str::parse).transpose()?;
     let (decoder, best) = Decoder::wait(&service, job, None).await?;
     let (Task::LabelGrid(config), Some(shape)) = (&best.task, best.model.shape()) else {
-        return Err(Error::Invalid(format!("job {job} does not label a grid; use seamline fetch")));
+        return Err(no_labels(job, &best.task));
     };
     let tiling = Tiling::new(shape, config.tile).expect("an admitted job has tiles");
     let window = window.unwrap_or(Window(shape.rect())).within(&best.model)?;

@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Callable, Generator
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from ._forks import engine
 from ._progress import Display, is_watched
 
 if TYPE_CHECKING:
@@ -22,6 +23,7 @@ def events(call: Call[T], progress: Progress = False) -> Generator[Event, None, 
     """Yields the job's events, and returns the call's result. To stop reading, by Ctrl-C or otherwise, ends the call."""
     display = Display(is_watched() if progress is None else progress is True)
     show = progress if callable(progress) else display.show
+    engine.calls.add(id(call))
     try:
         for event in call:
             if event["event"] == "note":
@@ -35,6 +37,7 @@ def events(call: Call[T], progress: Progress = False) -> Generator[Event, None, 
         return call.result()
     finally:
         call.interrupt()
+        engine.calls.discard(id(call))
         display.clear()
 
 

@@ -72,7 +72,7 @@ class Maker:
     workers: int
     """How many threads call the network."""
     is_remote: bool
-    spares: _native.Spares = field(default_factory=_native.Spares)
+    spares: _native.Spares = field(default_factory=lambda: _native.Spares())
 
     def run(self, tasks: Iterator[Task]) -> Generator[Task, None, None]:
         """Yields each task when it is finished, with its window's verdict. The network sees them in their order."""

@@ -57,7 +57,6 @@ def test_a_call_under_a_key_can_be_repeated_while_the_first_still_waits(tmp_path
         cluster.close()
 
 
-@pytest.mark.known_bug("U8", certain=False)
 def test_a_process_that_is_forked_during_a_call_can_make_its_own():
     rasters.write("scores.tif", LOGITS)
     subprocess.run([sys.executable, "-W", "ignore", "-c", FORKING], check=True)

@@ -579,6 +579,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U6. On Ray, a node whose folder was removed never came back](U6-a-keeper-without-its-folder.md)
 - [U7. `SIGTERM` was a segmentation fault while a graph was cut](U7-metis-and-sigterm.md)
 - [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
+- [U8. A process that was forked during another thread's call could hang](U8-a-fork-during-a-call.md)
 - [U9. Ctrl-C during a validation left the weights replaced](U9-published-before-validation.md)
 - [U10: a token that was dropped](U10-a-token-that-was-dropped.md)
 - [U11. A second `ray.start` ignored other options](U11-other-options-on-ray.md)
@@ -591,11 +592,16 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U201: an error described another user's map](U201-an-error-described-anothers-map.md)
 - [U202: sharing one job showed the earlier `.vrt` of its name](U202-the-pieces-of-an-earlier-vrt.md)
 - [U203: a late `share` undid an `unshare`](U203-a-late-share.md)
+- [U207. The page showed an update as an empty map](U207-an-update-on-the-page.md)
+- [U208. With six tabs, the page said that a sound node does not answer](U208-six-tabs.md)
+- [U209. A warm start in place cannot be repeated under its key](U209-a-warm-start-under-its-key.md)
 - [U210. Behind a slow `progress` function, Ctrl-C came too late](U210-ctrl-c-behind-slow-progress.md)
 - [U211. On Ray, a `data` folder that could not be made was never recovered from](U211-a-keeper-that-never-began.md)
 - [U212. A client that reached only one node of many often got no raster](U212-one-node-through-a-firewall.md)
+- [U213. A new login on the page showed the last user's jobs](U213-the-last-users-jobs-on-the-page.md)
 - [U301. A forked worker hung on a JPEG or a Zarr](U301-a-forked-worker-without-its-pool.md)
 - [U302. `SEAMLINE_TOKEN_FILE` shut a user out of their own cluster's folder](U302-another-clusters-token-file.md)
+- [U303. A login at a second port breaks the first tab's cancel](U303-a-login-at-another-port.md)
 - [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
 - [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)
 - [V3. A road narrower than a pixel became scattered dashes](V3-a-road-in-dashes.md)

@@ -34,6 +34,26 @@ def test_a_new_login_shows_nothing_of_the_last_users(up, window):
     expect(page.locator("#machines")).to_be_visible()
 
 
+@pytest.mark.known_bug("U303")
+def test_a_login_at_another_port_leaves_the_first_tab_able_to_cancel(up, window, endless):
+    cluster, page = up(3), window.new_page()
+    cluster.ask("label", *endless, "--detach")
+    log_in(page, cluster.addresses()[0], cluster.token())
+    page.get_by_role("button", name="Cancel the job").click()
+    (first,) = window.cookies()
+    page.wait_for_timeout(1100)
+    window.request.post(
+        f"http://{cluster.addresses()[1]}/v1/session", headers={"Authorization": f"Bearer {cluster.token()}"}
+    )
+    (second,) = window.cookies()
+    assert first["value"] != second["value"]
+    with page.expect_response("**/cancel") as answer:
+        page.get_by_role("button", name="Yes, cancel it").click()
+    assert answer.value.ok
+    cookie_alone = {"Seamline-CSRF": second["value"]}
+    assert window.request.post(answer.value.url, headers=cookie_alone).status == 403
+
+
 def test_the_page_follows_a_job_in_more_tabs_than_a_browser_has_connections(up, window, endless):
     cluster = up(1)
     job = cluster.ask("label", *endless, "--max-rounds", 10**6, "--patience", 10**6, "--detach")[0]["job"]

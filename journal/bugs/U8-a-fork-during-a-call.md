@@ -12,6 +12,8 @@ That was not enough. Beside three calling threads, 2 of 452 workers still hung, 
 
 **The second fix.** A child loads a new copy of the native module at its first use, if a call was under way or another living thread had used the engine. That copy shares no state with the inherited one.
 
+**The third fix.** The tester's own script then still lost its first worker. A process's first call holds a lock of Python's `tempfile` while that looks for its folder. A child now gets a new one. To look for the folder at import would ignore a `TMPDIR` that is set later.
+
 **What lost.** To take every lock before a fork would make the fork wait for a disk, since the settings of stores are read under one. To refuse calls in such a child would break pools that replace their workers.
 
 **Tests.** `test_a_process_that_is_forked_during_a_call_can_make_its_own`, `test_a_worker_gets_an_engine_of_its_own_only_if_it_needs_one` and `a_child_has_a_new_value_though_its_parents_is_locked`.

@@ -12,6 +12,7 @@ import importlib.machinery
 import importlib.util
 import os
 import shutil
+import tempfile
 import threading
 from typing import Any
 
@@ -45,6 +46,8 @@ class Engine:
     def begin_child(self) -> None:
         self.is_suspect |= bool(self.calls or self.users - {threading.current_thread()})
         self.lock, self.users, self.calls = threading.Lock(), set(), set()
+        # A process's first call holds this while it looks for the temporary folder, and Python does not renew it.
+        vars(tempfile)["_once_lock"] = threading.Lock()
 
     def renew(self) -> None:
         with self.lock:

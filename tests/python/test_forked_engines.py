@@ -44,3 +44,29 @@ else:
 @pytest.mark.parametrize("moment", ["in a call", "beside a call", "after a call"])
 def test_a_worker_gets_an_engine_of_its_own_only_if_it_needs_one(tmp_path, moment):
     subprocess.run([sys.executable, "-W", "ignore", "-c", FORKING, moment], cwd=tmp_path, check=True)
+
+
+FIRST_CALL = """
+import os, signal, sys, tempfile, threading, seamline
+has_begun, may_end = threading.Event(), threading.Event()
+other = threading.Thread(target=seamline.label, args=["mosaic:16x16"], daemon=True)
+
+def hold(event, _):
+    if event == "open" and threading.current_thread() is other and tempfile.tempdir is None:
+        has_begun.set()
+        may_end.wait()
+
+tempfile.tempdir = None
+sys.addaudithook(hold)
+other.start()
+assert has_begun.wait(60)
+if not (child := os.fork()):
+    signal.alarm(60)
+    seamline.label("mosaic:16x16")
+    os._exit(0)
+os._exit(bool(os.waitpid(child, 0)[1]))
+"""
+
+
+def test_a_worker_can_be_forked_while_a_call_looks_for_the_temporary_folder():
+    subprocess.run([sys.executable, "-W", "ignore", "-c", FIRST_CALL], check=True)

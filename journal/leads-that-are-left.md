@@ -5,10 +5,8 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Outputs and updates
 
-- A failed deletion inside a batch of Azure's is not repeated.
 - In a store, a Python result's picture in a notebook shows whatever map is there now. `weights=result` checks the file, and then passes its name.
-- A restore in a store puts `.msk` in place after the map.
-- Two changed tests are weaker than they were. `test_only_the_pieces_with_new_pins_are_written[zarr]` would pass if every chunk were encoded again. Late requests to a new name, in a store that heeds only the conditions of puts, are tested for one `.tif` alone.
+- A restore puts `.msk` in place after the map, so a kill leaves the map without it until `versions` runs. The other order would show the old map with that mask, and no storage changes two names at once.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
 - `areas` of a `.png` without a legend counts no data as the class 255.
 - Under `never_beside` with `--tile 32`, an update stalled at 2.2% where a fresh run converged.

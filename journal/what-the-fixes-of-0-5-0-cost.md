@@ -46,6 +46,7 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Speed | A file [on tmpfs](bugs/D1-an-edit-through-a-memory-map.md), or on [a server that names no version](bugs/D2-a-server-that-names-no-version.md), is read whole at each opening. From such a server, a Zarr or a file of over 1 GiB is refused | Not measured |
 | Speed | A replaced Zarr in a store has [twice the objects](bugs/P4-an-open-reader-got-nodata.md), and takes one more request for each chunk | Not measured |
 | Format | An output's log has format 3, and [an expired version is looked at again](when-a-version-expires.md) before it is deleted. A killed writer's version takes room for two runs | Not measured |
+| Format | A Zarr on a disk [has twice the files](replacing-a-zarr.md) once its classes or its grid have changed. A store that ignores conditions takes a Zarr's name [only once](bugs/Z6-late-put-gives-old-class-names.md) | Not measured |
 | Speed | A stuck tile with many labels [takes longer for each round](bugs/L14-a-row-that-stalled.md) | Not measured |
 | Availability | A recovery waits for the operator if [a survivor's disk cannot be read](bugs/Q21-a-survivor-that-could-not-be-read.md) or [the backup is damaged](bugs/K11-a-recovery-passed-over-a-damaged-backup.md). Restoring etcd key by key [always needs a recovery](bugs/O11-a-leader-in-the-middle-of-a-restore.md) | Not measured |
 | Availability | An automatic recovery [waits for a damaged backup](bugs/an-automatic-recovery-passed-over-a-damaged-backup.md), and [does not begin without the arbiter](bugs/Z22-automatic-recovery-binds-another-store.md) | Not measured |

@@ -4,7 +4,7 @@ import itertools
 import os
 import subprocess
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,9 @@ import jobs
 import rasters
 import writers
 from bucket import Answer, Bucket, Request, error
+
+# The attribute by which a Zarr says that some others are missing for a moment.
+WITHHELD = "being_replaced"
 
 
 class Night:
@@ -127,6 +130,12 @@ def write_number(number: int, start: str = "") -> Callable[[Request], bool]:
 def nights_shown(path: Path, nights: list[Night]) -> list[str | None]:
     """For each kind of reader, the night whose map it gets, or None for an error. It must get no mixture."""
 
+    def texts_of(*attributes: Mapping[Any, Any]) -> list[str]:
+        """Attributes may be withheld if they say so. Those that are left must be right."""
+        shown = lambda it: str({key: value for key, value in it.items() if key != WITHHELD})
+        is_telling = lambda it: WITHHELD not in it or any(night.name in shown(it) for night in nights)
+        return [shown(it) for it in attributes if is_telling(it)]
+
     def by_gdal() -> tuple[np.ndarray, list[str]]:
         with rasterio.open(path) as raster:
             texts = [] if path.suffix == ".zarr" else [raster.tags()["SEAMLINE_INPUT"], writers.first_category(path)]
@@ -134,11 +143,11 @@ def nights_shown(path: Path, nights: list[Night]) -> list[str | None]:
 
     def by_xarray(consolidated: bool | None) -> tuple[np.ndarray, list[str]]:
         found = xarray.open_zarr(path, chunks=None, consolidated=consolidated)
-        return found.labels.values, [str(found.attrs), str(found.labels.attrs)]
+        return found.labels.values, texts_of(found.attrs, found.labels.attrs)
 
     def by_zarr() -> tuple[np.ndarray, list[str]]:
         array = zarr.open_array(path / "labels", mode="r")
-        return array[:], [str(dict(array.attrs))]
+        return array[:], texts_of(array.attrs)
 
     def night_of(read: Callable[..., tuple[np.ndarray, list[str]]], *how: object) -> str | None:
         try:

@@ -14,7 +14,7 @@
 | Empty them | The tester had seen GDAL read empty chunks on MinIO as nodata |
 | Refuse to replace a Zarr in a store | It would end nightly runs and updates there |
 
-None of these was built. Zarr has only two sets of names, so a reader that stays open across two replacements gets the newest labels under its old attributes, as one on a disk does after a single replacement.
+None of these was built. Zarr has only two sets of names, so a reader that stays open across two replacements gets the newest labels under its old attributes. [A disk now does the same as a store](../replacing-a-zarr.md) if the classes or the grid change. That page also says why the rest stays open.
 
 **Tests.** `test_a_reader_that_has_the_old_map_open_gets_an_error_and_no_nodata` and `test_tombstones_are_no_edits_where_tags_are_no_digests`.
 

@@ -14,4 +14,4 @@
 
 **Test.** `test_a_killed_writers_zarr_can_be_read_after_the_hidden_folder_is_cleared`.
 
-**Open.** No fix has been tried yet.
+**Fixed.** [No step makes the map unreadable any longer](../replacing-a-zarr.md), so nothing is needed to mend it. `test_an_install_that_can_never_be_finished_leaves_a_map_that_all_can_read_and_replace` has the other moments. The notice remains for coordinates that another program has encoded otherwise, and the next run replaces such a map without a flag.

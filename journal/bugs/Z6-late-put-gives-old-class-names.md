@@ -14,4 +14,8 @@
 
 **Test.** `test_a_late_request_gives_a_later_map_no_earlier_class_names`.
 
-**Open.** No fix has been tried yet.
+**Fixed.** No name stays free on which such a put could land: a `.tif` without class names gets a blank sidecar there. A Zarr has too many such names, so its own is taken only once, also in a store that ignores all conditions. To send sidecars by uploads would have brought back the loss of Q38.
+
+The four tests that were moved need a replacement, which this store refuses. `test_no_late_request_harms_a_map_in_a_store_that_replaces_nothing` does for it what they did.
+
+**Cost.** One more object, and a new name for each Zarr. Whoever removes `.seamline` too can use a Zarr's name again, and is not protected then.

@@ -1,5 +1,7 @@
 """Real servers answer in their own ways."""
 
+import itertools
+import re
 import shutil
 import threading
 import uuid
@@ -10,7 +12,7 @@ import jobs
 import stores
 from bucket import as_seaweedfs, error
 from outputs import nights_shown
-from writers import succeed
+from writers import kill_at, succeed, versions
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -70,3 +72,31 @@ def test_an_output_may_be_named_like_a_stores_complaint(real_s3, nights, tmp_pat
     name = "SlowDown InternalError.tif"
     succeed(*nights[0].command, "-o", f"{real_s3.url}/{name}", env=real_s3.env())
     assert nights_shown(real_s3.download(tmp_path / "now") / name, nights) == ["night0"]
+
+
+def test_a_deletion_that_fails_within_its_batch_is_repeated(store, nights):
+    store.publish("map.zarr", *nights[:2])
+    failure = b"<DeleteResult><Error>%b<Code>InternalError</Code><Message>Try again.</Message></Error></DeleteResult>"
+    answer = lambda it: (200, {}, failure % re.search(b"<Key>.*?</Key>", it.body)[0])
+    met = store.bucket.once(lambda it: "delete" in it.query and b"/kept/1-" in it.body, answer)
+    store.publish("map.zarr", nights[2])
+    assert met and not [name for name in store.files() if "/kept/1-" in name]
+
+
+@pytest.mark.parametrize("name, stride", [("map.tif", 2), ("map.vrt", 2), ("map.zarr", 9)])
+def test_a_writer_that_is_killed_on_a_real_server_leaves_one_whole_version(real_s3, nights, tmp_path, name, stride):
+    """Only the requests that change OUT are counted."""
+    url, env = f"{real_s3.url}/{name}", real_s3.env()
+    succeed(*nights[0].command, "-o", url, env=env)
+    for step in itertools.count():
+        count, night = itertools.count(), nights[(step + 1) % len(nights)]
+        is_at_out = lambda method, path: method not in ("GET", "HEAD") and path.startswith(f"/{real_s3.bucket}/{name}")
+        is_fatal = lambda *request, count=count, step=step: is_at_out(*request) and next(count) >= step * stride
+        if not kill_at(is_fatal, real_s3, *night.command, "-o", url):
+            break
+        assert all(nights_shown(real_s3.download(tmp_path / f"{step}-killed") / name, nights))
+        succeed("versions", url, env=env)
+        assert len(set(nights_shown(real_s3.download(tmp_path / f"{step}-finished") / name, nights)) - {None}) == 1
+    succeed(*night.command, "-o", url, env=env)
+    assert step > 2 and [it["kept"] for it in versions(url, env)] == ["previous", "current"]
+    assert set(nights_shown(real_s3.download(tmp_path / "last") / name, nights)) == {night.name}

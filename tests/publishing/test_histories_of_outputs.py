@@ -100,6 +100,7 @@ class History:
         assert all(any(mark in content for content in files.values()) for mark in self.marks), "an edit is lost"
         assert all(holds(now / copy, night.labels) for copy, night in self.copies.items()), "a copy is broken"
         assert not self.is_private or (now / self.name).stat().st_mode & 0o077 == 0
+        assert all(shown), "a reader gets no map"
         if not self.is_unfinished:
             [night] = shown
             assert night and self.night in (None, night)

@@ -75,7 +75,6 @@ def test_a_killed_writer_leaves_a_map_where_names_cannot_be_exchanged(disk, nigh
     assert (disk.path / "map.tif").exists()
 
 
-@pytest.mark.known_bug("Q39")
 def test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read(store, nights):
     store.publish("map.zarr", nights[0])
     is_fatal = lambda it: it.command == "PUT" and it.key == "map.zarr/.zattrs"

@@ -120,9 +120,7 @@ def test_hurried_results_leave_the_last_converged_array(disk, nights, how):
     assert disk.kept("map.npy") == {"1": "set_aside", "2": "previous", "3": "current"}
 
 
-@pytest.mark.parametrize(
-    "removed", [pytest.param(".seamline/", marks=pytest.mark.known_bug("Z5", certain=False)), "nothing"]
-)
+@pytest.mark.parametrize("removed", [".seamline/", "nothing"])
 def test_a_killed_writers_zarr_can_be_read_after_the_hidden_folder_is_cleared(store, nights, removed):
     store.publish("map.zarr", nights[0])
     assert store.kill_at(write_number(0, "map.zarr/.zattrs"), *nights[0].command, "-o", store.url("map.zarr"))
@@ -133,9 +131,7 @@ def test_a_killed_writers_zarr_can_be_read_after_the_hidden_folder_is_cleared(st
     assert set(nights_shown(store.now() / "map.zarr", nights)) == {"night0"}
 
 
-@pytest.mark.parametrize(
-    "heeds", [pytest.param("of puts", marks=pytest.mark.known_bug("Z6", certain=False)), "of puts and uploads"]
-)
+@pytest.mark.parametrize("heeds", ["of puts", "of puts and uploads"])
 def test_a_late_request_gives_a_later_map_no_earlier_class_names(nights, tmp_path, heeds):
     with stores.s3(uuid.uuid4().hex, heeds) as s3:
         to = "-o", f"{s3.url}/map.tif"
@@ -147,3 +143,24 @@ def test_a_late_request_gives_a_later_map_no_earlier_class_names(nights, tmp_pat
         for request in late:
             writers.send(s3.port, *request)
         assert writers.first_category(s3.download(tmp_path / "after") / "map.tif") == names
+
+
+@pytest.mark.parametrize("heeds", ["of puts", False])
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
+def test_no_late_request_harms_a_map_in_a_store_that_replaces_nothing(nights, tmp_path, heeds, name):
+    with stores.s3(uuid.uuid4().hex, heeds) as s3:
+        to = "-o", f"{s3.url}/{name}"
+        late = writers.writes_of(s3, *nights[0].command, *to)
+        s3.client.put_object(Bucket=s3.bucket, Key=f"{name}.msk", Body=b"painted by hand")
+        before = s3.keys()
+        assert "ignores the conditions" in rasters.refusal(*nights[1].command, *to, "--overwrite", env=s3.env())
+        assert s3.keys() == before
+        for key in filter(lambda key: key.startswith(name), before):
+            s3.client.delete_object(Bucket=s3.bucket, Key=key)
+        if name == "map.zarr":
+            assert "only once" in rasters.refusal(*nights[1].command, *to, env=s3.env())
+            return
+        writers.succeed(*nights[1].command, *to, env=s3.env())
+        for step, request in enumerate(late):
+            writers.send(s3.port, *request)
+            assert nights_shown(s3.download(tmp_path / str(step)) / name, nights) == ["night1"]

@@ -14,7 +14,7 @@ import zarr
 import jobs
 import rasters
 from bucket import as_minio, as_seaweedfs
-from outputs import nights_shown, write_number
+from outputs import WITHHELD, nights_shown, write_number
 from writers import holds
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -60,11 +60,52 @@ def test_a_killed_writer_leaves_no_mixture_and_its_install_can_be_finished(store
         store.bucket.objects = dict(before)
         if not store.kill_at(write_number(number, OUT), *nights[1].command, "-o", store.url(OUT)):
             break
-        by_gdal, *others = nights_shown(store.now() / OUT, nights)
-        assert by_gdal and (all(others) or number > 2)
+        assert all(nights_shown(store.now() / OUT, nights))
         assert store.kept(OUT) == {"1": "previous", "2": "current"}
-        assert set(nights_shown(store.now() / OUT, nights)) == {"night1"}
+        assert set(nights_shown(store.now() / OUT, nights)) == {"night1"} and not is_anything_withheld(store)
     assert number > 10
+
+
+def is_anything_withheld(folder):
+    return any(WITHHELD.encode() in content for name, content in folder.files().items() if name.startswith(OUT))
+
+
+@pytest.mark.parametrize("removed", [".seamline/", f".seamline/{OUT}/drafts/"])
+@pytest.mark.parametrize("file", ["labels/.zarray", ".zmetadata"])
+def test_an_install_that_can_never_be_finished_leaves_a_map_that_all_can_read_and_replace(store, nights, removed, file):
+    store.publish(OUT, nights[0])
+    assert store.kill_at(write_number(0, f"{OUT}/{file}"), *nights[1].command, "-o", store.url(OUT))
+    for name in store.files():
+        if name.startswith(removed):
+            store.remove(name)
+    assert all(nights_shown(store.now() / OUT, nights))
+    assert store.kill_at(write_number(1, f"{OUT}/labels/0"), *nights[2].command, "-o", store.url(OUT))
+    assert any(nights_shown(store.now() / OUT, nights))
+    store.publish(OUT, nights[3])
+    assert set(nights_shown(store.now() / OUT, nights)) == {"night3"} and not is_anything_withheld(store)
+
+
+@pytest.mark.parametrize("successor", ["other classes", "marginals", "another grid", "a restore"])
+def test_a_reader_that_has_a_map_on_a_disk_open_gets_no_pixels_of_another_meaning(disk, nights, successor, tmp_path):
+    disk.publish(OUT, *nights[: 1 + (successor == "a restore")])
+    wider = rasters.write(tmp_path / "wider.tif", rasters.speckled(9, 12, 700)[1])
+    commands = {
+        "other classes": [(*nights[1].command, "-o")] * 3 + [(*nights[1].command, "--update", "-o")],
+        "marginals": [("marginals", *nights[0].command[1:], "--max-rounds", 1, "-o")],
+        "another grid": [("label", wider, *nights[0].command[2:], "-o")],
+        "a restore": [("versions", "--restore", 1)],
+    }[successor]
+    with rasterio.open(disk.path / OUT) as raster:
+        lazy = xarray.open_zarr(disk.path / OUT, chunks=None)
+        for command in commands:
+            jobs.output_of(disk.run(*command, disk.url(OUT)))
+            with pytest.raises(OSError, match="gzip"):
+                lazy.labels.load()
+        with pytest.raises(rasterio.RasterioIOError):
+            raster.read(1)
+    assert sorted(disk.kept(OUT).values()) == ["current", "previous"]
+    if night := {"other classes": "night1", "a restore": "night0"}.get(successor):
+        assert set(nights_shown(disk.path / OUT, nights)) == {night}
 
 
 def test_tombstones_are_no_edits_where_tags_are_no_digests(store, nights):

@@ -19,6 +19,7 @@
 //! | `state` | The rule, as a pure function of the log |
 //! | `layout`, `files` | Where everything lies, and how a map's files are named and recognised |
 //! | `storage`, `disk`, `objects` | What the two kinds of storage do in their own ways, above all the install |
+//! | `zarr` | The names and the metadata by which no reader of a Zarr mixes two versions |
 //! | `log` | Reading and appending records |
 //! | `upkeep` | Finishing an install |
 //! | `removal`, `indexes` | Deleting what has expired, unless it was edited or some `.vrt` shows it |
@@ -51,6 +52,7 @@ mod storage;
 mod tests;
 mod upkeep;
 mod versions;
+mod zarr;
 
 pub use authorship::Authorship;
 pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};

@@ -15,6 +15,7 @@ use crate::removal::Origin;
 use crate::state::{Area, DraftId, KeptId, Version};
 use crate::storage::{Detail, each, unless_absent, unless_denied};
 use crate::upkeep::Installer;
+use crate::zarr;
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
 const FILES_AT_ONCE: usize = 16;
@@ -211,7 +212,9 @@ impl Log {
         let read = |file: &Place| self.storage.read(file)?.ok_or_else(|| missing(file));
         let mut large = Vec::new();
         draft.make_room_for(&if found.contains_key("") { Part::File } else { Part::Inner(String::new()) })?;
-        for (suffix, file) in found {
+        for (suffix, file) in
+            found.into_iter().filter(|(suffix, file)| file.size > 0 || zarr::array_of(suffix).is_none())
+        {
             let source = suffixed(map, &suffix);
             if files::is_json(&suffix) || suffix == AUXILIARY || files::COORDINATES.contains(&&*suffix) {
                 contents.metadata.insert(suffix, read(&source).map_err(failed)?);

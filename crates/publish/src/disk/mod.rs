@@ -2,7 +2,9 @@
 
 mod install;
 mod permissions;
+mod zarr;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -123,6 +125,12 @@ impl Disk {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
             made => made.and_then(|()| self.sync_name(folder)).map(|()| true),
         }
+    }
+
+    /// Makes the folders within a map that some of its files need.
+    fn make_folders<'a>(&self, map: &Place, suffixes: impl IntoIterator<Item = &'a String>) -> io::Result<()> {
+        let folders = suffixes.into_iter().flat_map(|it| it.match_indices('/').skip(1).map(|(end, _)| &it[..end]));
+        BTreeSet::from_iter(folders).into_iter().try_for_each(|it| self.make_plain(&suffixed(map, it)).map(drop))
     }
 
     /// Shows `visit` a file, or a folder after all that is in it, each with its path from the top.
@@ -275,7 +283,9 @@ impl Storage for Disk {
             // We write no links, and no names that are not text. Such a file is never opened, and is never taken for ours.
             let is_plain = entry.is_file() && !path.contains(char::REPLACEMENT_CHARACTER);
             if is_plain {
-                found.insert(path.into(), Tagged { size: entry.len(), tag: String::new() });
+                // A tombstone holds nothing to lose.
+                let size = if self.is_tombstone(&suffixed(folder, path), entry.len())? { 0 } else { entry.len() };
+                found.insert(path.into(), Tagged { size, tag: String::new() });
             } else if !entry.is_dir()
                 || path.contains(char::REPLACEMENT_CHARACTER)
                 || path.matches('/').count() > DEPTH_MAX
@@ -403,9 +413,9 @@ impl Storage for Disk {
         Staging { draft, mut parts, metadata, found, original, .. }: Staging,
     ) -> io::Result<(Plan, Option<Stamps>)> {
         let staged = self.layout.staged(draft, SHARED);
-        for (suffix, content) in metadata {
-            let folders = suffix.match_indices('/').skip(1).map(|(end, _)| suffixed(&staged, &suffix[..end]));
-            folders.into_iter().try_for_each(|folder| self.make_plain(&folder).map(drop))?;
+        let metadata = self.name_chunks(draft, &mut parts, metadata, found)?;
+        self.make_folders(&staged, metadata.keys())?;
+        for (suffix, content) in &metadata {
             self.put(draft, &suffixed(&staged, suffix), &mut &**content, 0)?;
             parts.parts.insert(suffix.clone(), content.len() as u64);
         }

@@ -223,6 +223,11 @@ impl Draft {
                     "its store ignores the conditions of a write, so a job cannot publish there safely; \
                      leave out --detach, or fetch the answer"
                 }
+                // A late write of a removed Zarr could land among the chunks and the arrays of the next.
+                Obstacle::IgnoresConditions if self.log.layout.is_zarr() && state.current.is_some() => {
+                    "its store ignores the conditions of a write, so a .zarr's name can be used only once there; \
+                     name another output"
+                }
                 Obstacle::IgnoresConditions if is_occupied => {
                     "its store ignores the conditions of a write, so nothing can be replaced there safely; \
                      remove the map first, or name another output"

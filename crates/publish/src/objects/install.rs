@@ -14,11 +14,12 @@ use bytes::Bytes;
 use seamline_io::pulse;
 use seamline_store::{Place, Tagged, Upload};
 
-use super::{BLANK, Objects, WHOLE_BYTES_MAX, unless_unconfirmed, zarr};
+use super::{BLANK, Objects, WHOLE_BYTES_MAX, unless_unconfirmed};
 use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
 use crate::state::{KeptId, Version};
 use crate::storage::{Installed, IsPending, Leftover, MANY, Plan, Step, Storage, both, each};
+use crate::zarr;
 
 /// How often one object is tried, if something else is written there each time or the store confirms no copy.
 pub(super) const TRIES: usize = 64;

@@ -3,7 +3,6 @@
 mod install;
 mod placing;
 mod plan;
-mod zarr;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};
@@ -19,6 +18,7 @@ use crate::state::{DraftId, Position, Stamps, Version};
 use crate::storage::{
     Detail, Installed, IsPending, Leftover, Obstacle, Placing, Plan, Staging, Step, Storage, both, each, unless_absent,
 };
+use crate::zarr::{self, GZIP, REPLACED, TIME};
 
 /// A larger object is sent and read in parts.
 const WHOLE_BYTES_MAX: u64 = 8 << 20;
@@ -31,13 +31,6 @@ const UPLOADS: &str = "uploads/";
 
 /// A sidecar that says nothing.
 const BLANK: &str = "<PAMDataset/>\n";
-
-/// A [tombstone](Leftover::Tombstone). GDAL would take an empty one for nodata.
-const REPLACED: &str = "\0\0gone\0\0A later version has replaced this chunk: open the map anew.\n";
-
-/// How gzip's header begins, and where it has a time that no reader heeds: RFC 1952, section 2.3.
-const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
-const TIME: std::ops::Range<usize> = 4..8;
 
 /// A tag that no store has given out.
 const NO_TAG: &str = "00000000000000000000000000000000";

@@ -6,11 +6,12 @@ use std::io;
 use bytes::Bytes;
 use seamline_store::Tagged;
 
-use super::{Objects, zarr};
+use super::Objects;
 use crate::files::{self, Files, Metadata};
 use crate::layout::suffixed;
 use crate::state::{Position, State};
 use crate::storage::{Detail, FreeNames, Leftover, Placed, Placing, Storage, each, unless_absent};
+use crate::zarr;
 
 impl Objects {
     /// Those of some suffixes that name a chunk where no reader of these files looks, and the arrays' metadata.
@@ -29,8 +30,10 @@ impl Placing for Objects {
         if !self.conditions()?.on_puts || (files::has_map(shown) && !zarr::is_alike(&old, metadata)) {
             return Ok(None);
         }
-        let renamed = zarr::take_free_names(&old, &mut metadata.clone());
-        let is_free = !self.unread(shown, vec![&zarr::name_at_out(chunk, &renamed)])?.0.is_empty();
+        let mut metadata = metadata.clone();
+        let renamed = zarr::take_free_names(&old, &mut metadata);
+        let is_free = zarr::early_notice(&old, &metadata).is_empty()
+            && !self.unread(shown, vec![&zarr::name_at_out(chunk, &renamed)])?.0.is_empty();
         let are_emptied = !renamed.is_empty();
         Ok(is_free.then_some(FreeNames { renamed, are_emptied }))
     }

@@ -5,11 +5,12 @@ use std::io;
 
 use bytes::Bytes;
 
-use super::{Objects, zarr};
-use crate::files::{self, Files, Metadata, SIDECARS};
+use super::{BLANK, Objects};
+use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
 use crate::layout::suffixed;
 use crate::nonce;
 use crate::storage::{Plan, Staging, Step, Storage, each};
+use crate::zarr;
 
 /// A part is held whole while it is put.
 const PUT_BYTES_MAX: u64 = 1 << 30;
@@ -23,6 +24,10 @@ impl Objects {
             return Err(io::Error::other("this store cannot take a file of over 1 GiB safely; write a .vrt"));
         }
         let (old, mut metadata) = (self.old_metadata(found, metadata)?, metadata.clone());
+        // A put carries its own bytes. If the map that it was for has been removed, it can land on any name that stays free.
+        if self.conditions()?.need_puts() && !self.layout.is_zarr() && !self.layout.is_mosaic() {
+            metadata.entry(AUXILIARY.into()).or_insert(BLANK.into());
+        }
         let is_alike = zarr::is_alike(&old, &metadata);
         for (gaps, blank) in zarr::gaps_to_fill(&parts.parts, &metadata, (found, &old), [is_first, has_late_placers]) {
             let (staged, blank) = (self.layout.staged(draft, &parts.source), self.sign(draft, blank));
@@ -57,8 +62,12 @@ impl Objects {
         }
         let remove_first = Vec::from_iter(found.keys().filter(is_misleading).chain(in_gaps).cloned());
 
-        let notices = if is_alike { zarr::notices(found, &old, &metadata) } else { Metadata::new() };
-        let sources = [(nonce(), &notices), (nonce(), &metadata)];
+        let [early, withheld, notices] = [zarr::early_notice, zarr::withheld, zarr::notices]
+            .map(|interim| if is_alike { interim(&old, &metadata) } else { Metadata::new() });
+        // An installer knows a step by its bytes.
+        let interim =
+            Metadata::from_iter(notices.into_iter().filter(|it| !early.contains_key(&it.0)).chain(withheld.clone()));
+        let sources = [&early, &interim, &metadata].map(|files| (nonce(), files));
         let stage = |&(source, suffix, content): &(&String, &String, &Bytes)| {
             let (part, content) =
                 (suffixed(&self.layout.staged(draft, source), suffix), self.sign(draft, content.clone()));
@@ -68,19 +77,17 @@ impl Objects {
         };
         let all = sources.iter().flat_map(|(source, files)| files.iter().map(move |it| (source, it.0, it.1)));
         let staged = each(self.width(), all, stage)?;
-        let mut steps = vec![parts];
-        for (source, _) in sources {
-            steps.extend(zarr::RANKS.map(|rank| {
-                let own = staged.iter().filter(|it| it.0 == source && zarr::rank(&it.1) == rank);
-                let parts = own.map(|(_, suffix, size)| (suffix.clone(), *size)).collect();
-                Step {
-                    source: source.clone(),
-                    parts,
-                    renamed: Vec::new(),
-                    follows_removals: rank == zarr::Rank::Content,
-                }
-            }));
-        }
+        let [early, interim, last] = sources.map(|(source, _)| source);
+        let step = |source: &String, is_meant: &dyn Fn(&str) -> bool| {
+            let own = staged.iter().filter(|it| it.0 == *source && is_meant(&it.1));
+            Step { source: source.clone(), parts: own.map(|it| (it.1.clone(), it.2)).collect(), ..Step::default() }
+        };
+        let mut steps = vec![step(&early, &|_| true), parts, step(&interim, &|_| true)];
+        steps.extend(zarr::RANKS.map(|rank| Step {
+            follows_removals: true,
+            ..step(&last, &|suffix| zarr::rank(suffix) == rank && !withheld.contains_key(suffix))
+        }));
+        steps.push(step(&last, &|suffix| withheld.contains_key(suffix)));
         steps.retain(|step| !step.parts.is_empty());
         let unread = files::essential(&replaced).map(|(suffix, _)| suffix);
         let unread = Vec::from_iter(unread.filter(|&suffix| !strays.contains(suffix) && zarr::is_unread(suffix, &old)));

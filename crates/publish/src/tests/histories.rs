@@ -235,8 +235,8 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
         });
         history.check_out();
         let commits = history.check_order();
-        if let (Medium::Store(server), 1..) = (&history.site.medium, killed) {
-            // Only the installer that made such a copy could tell it from somebody's edit.
+        if let (Medium::Store(server), true) = (&history.site.medium, killed > 0 || habits.is_flaky) {
+            // Only the installer that made such a copy, and got its answer, can tell it from somebody's edit.
             let mut server = server.lock().unwrap();
             server.late_copies().iter().for_each(|key| drop(server.objects.remove(key)));
         }

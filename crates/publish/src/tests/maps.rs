@@ -168,23 +168,33 @@ impl Site {
             Some(answer)
         };
         let mut answers: Vec<_> = self.views().into_iter().filter_map(answer).collect();
+        let attributes = self.read(&self.out.join("labels/.zattrs")).map(|it| it.parse::<Value>().unwrap());
+        let name = attributes.and_then(|it| it["class_names"][0].as_u64());
+        if let Some((name, own)) = name.zip(self.views().into_iter().next().and_then(answer)) {
+            assert_eq!(name, own / 2, "{own} has the class names of another");
+        }
         answers.dedup();
         answers
     }
 }
 
-fn zarr_metadata() -> Metadata {
+fn zarr_metadata(answer: u64) -> Metadata {
     let array = json!({"shape": [1, SEA + 1], "chunks": [1, 1], "dtype": "|u1", "fill_value": 255,
         "dimension_separator": ".", "compressor": {"id": "gzip"}});
     let index = json!({"metadata": {"labels/.zarray": array}});
-    let files = [("/.zmetadata", index), ("/labels/.zarray", array), ("/.zgroup", json!({}))];
+    let files = [
+        ("/.zmetadata", index),
+        ("/labels/.zarray", array),
+        ("/.zgroup", json!({})),
+        ("/labels/.zattrs", json!({"class_names": [answer / 2]})),
+    ];
     files.map(|(suffix, json)| (suffix.into(), json.to_string().into())).into()
 }
 
 /// The same draft, placing its chunks if it may.
 pub fn placing(draft: &Draft) -> Result<Draft, OutputError> {
     let (mut draft, chunks) = (draft.clone(), [0, 1].map(|column| Part::Inner(format!("labels/0.{column}"))));
-    draft.take_free_names(&chunks, zarr_metadata).map(|()| draft)
+    draft.take_free_names(&chunks, || zarr_metadata(0)).map(|()| draft)
 }
 
 /// Writes the parts of a map whose every pixel is this answer.
@@ -201,7 +211,7 @@ pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
     };
     if layout.is_zarr() {
         (0..=SEA - answer as usize % 2).try_for_each(|column| put(Part::Inner(format!("labels/0.{column}")), &text))?;
-        contents.metadata = zarr_metadata();
+        contents.metadata = zarr_metadata(answer);
         return Ok(contents);
     }
     if layout.is_mosaic() {

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
@@ -21,6 +22,9 @@ const PARTS_AT_ONCE: usize = 4;
 
 /// No object that is read whole is larger.
 const WHOLE_BYTES_MAX: u64 = 1 << 30;
+
+/// For so long a batch of deletions is begun again.
+const BATCH_PATIENCE: Duration = Duration::from_secs(4);
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -228,8 +232,21 @@ impl Bucket for Cloud {
 
     fn delete_all(&self, folder: &Place, paths: &[String]) -> io::Result<()> {
         let remote = to_write(folder)?;
-        let keys: Vec<_> = paths.iter().map(|path| remote.child(path)).collect();
-        remote.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).map(unless_gone).try_collect())
+        let keys = || Vec::from_iter(paths.iter().map(|path| remote.child(path)));
+        let delete = |it: Remote| it.store.delete_stream(stream::iter(keys()).boxed()).map(unless_gone).try_collect();
+        // A batch succeeds even if a deletion in it fails, so no other layer repeats that.
+        let (began, mut pause) = (Instant::now(), Duration::from_millis(50));
+        loop {
+            match remote.run(delete) {
+                Err(error)
+                    if error.kind() != ErrorKind::PermissionDenied && began.elapsed() + pause < BATCH_PATIENCE =>
+                {
+                    std::thread::sleep(pause);
+                    pause *= 4;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }
 

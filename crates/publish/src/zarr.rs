@@ -3,17 +3,24 @@
 //! Zarr has two ways to name a chunk, `1.2` and `1/2`. A new version takes the one that the map in its place does not,
 //! and the metadata says which of them counts. Until that is written, the old map is whole.
 //!
-//! A reader gets one whole version or an error. The metadata is several files, so those by which readers find an array
-//! first give way to [notices], and get their new content last. The old chunks then become tombstones.
+//! The metadata is several files, which no order keeps together. So the attributes that differ are [withheld] while the
+//! arrays change over: at every moment a reader gets the pixels of one version, and nothing of the other. The old chunks
+//! then become tombstones. A disk uses the two names only [for readers that stay open](crate::disk).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use libdeflater::{CompressionLvl, Compressor};
-use serde_json::Value;
+use libdeflater::{CompressionLvl, Compressor, Decompressor};
+use serde_json::{Value, json};
 
-use super::TIME;
-use crate::files::{COORDINATES, Files, Metadata};
+use crate::files::{self, COORDINATES, Files, Metadata};
+
+/// A [tombstone](crate::storage::Leftover::Tombstone). GDAL would take an empty one for nodata.
+pub(crate) const REPLACED: &str = "\0\0gone\0\0A later version has replaced this chunk: open the map anew.\n";
+
+/// How gzip's header begins, and where it has a time that no reader heeds: RFC 1952, section 2.3.
+pub(crate) const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
+pub(crate) const TIME: std::ops::Range<usize> = 4..8;
 
 /// These say where a map lies. A coordinate's one chunk has only one name, so they must not change.
 const GRID: [(&str, &str); 4] = [
@@ -26,24 +33,27 @@ const GRID: [(&str, &str); 4] = [
 /// It begins like JSON in order to be signed.
 const NOTICE: &str = "{This map is being replaced. If that lasts, run `seamline versions` on it.}\n";
 
+/// The attribute that holds those which are withheld, so that OUT loses none if its log is removed meanwhile.
+const BEING_REPLACED: &str = "being_replaced";
+
 /// We write no array with more chunks, or with larger ones.
 const CHUNKS_MAX: u64 = 1 << 26;
 const CHUNK_BYTES_MAX: u64 = 64 << 20;
 
-pub(super) const CONSOLIDATED: &str = "/.zmetadata";
+pub(crate) const CONSOLIDATED: &str = "/.zmetadata";
 const SEPARATOR: &str = "dimension_separator";
 
 /// Readers find the files of each rank by those of the next. So they come in this order, and go in the other.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Rank {
+pub(crate) enum Rank {
     Content,
     Array,
     Group,
 }
 
-pub(super) const RANKS: [Rank; 3] = [Rank::Content, Rank::Array, Rank::Group];
+pub(crate) const RANKS: [Rank; 3] = [Rank::Content, Rank::Array, Rank::Group];
 
-pub(super) fn rank(suffix: &str) -> Rank {
+pub(crate) fn rank(suffix: &str) -> Rank {
     match suffix {
         CONSOLIDATED | "/.zgroup" | "/zarr.json" => Rank::Group,
         _ if suffix.ends_with("/.zarray") => Rank::Array,
@@ -52,9 +62,10 @@ pub(super) fn rank(suffix: &str) -> Rank {
 }
 
 /// Whether this file of the old map is needed below.
-pub(super) fn is_telling(suffix: &str, new: &Metadata) -> bool {
+pub(crate) fn is_telling(suffix: &str, new: &Metadata) -> bool {
     GRID.iter().any(|(file, _)| *file == suffix)
-        || ((rank(suffix) == Rank::Array || COORDINATES.contains(&suffix)) && new.contains_key(suffix))
+        || suffix == CONSOLIDATED
+        || ((files::is_json(suffix) || COORDINATES.contains(&suffix)) && new.contains_key(suffix))
 }
 
 fn json(metadata: &Metadata, suffix: &str) -> Option<Value> {
@@ -62,7 +73,7 @@ fn json(metadata: &Metadata, suffix: &str) -> Option<Value> {
 }
 
 /// Whether both are on one grid.
-pub(super) fn is_alike(old: &Metadata, new: &Metadata) -> bool {
+pub(crate) fn is_alike(old: &Metadata, new: &Metadata) -> bool {
     new.contains_key("/.zgroup") && GRID.iter().all(|&field| value(old, field) == value(new, field))
 }
 
@@ -70,48 +81,93 @@ fn value(metadata: &Metadata, (suffix, key): (&str, &str)) -> Value {
     json(metadata, suffix).map_or(Value::Null, |mut file| file[key].take())
 }
 
-/// What stands in for some files of the old map while the others change.
-///
-/// GDAL reads only the consolidated metadata, and so can have the new map at once. zarr adds the group's own attributes to
-/// that, but refuses an entry of an unknown kind.
-pub(super) fn notices(found: &Files, old: &Metadata, new: &Metadata) -> Metadata {
+/// For each file of attributes that changes, what is true of both versions.
+pub(crate) fn withheld(old: &Metadata, new: &Metadata) -> Metadata {
+    fn common(old: &Value, new: &Value) -> Option<Value> {
+        let Some(old) = old.as_object().filter(|_| new.is_object()) else { return (old == new).then(|| old.clone()) };
+        Some(Value::from_iter(old.iter().filter_map(|(key, it)| Some((key, common(it, new.get(key)?)?)))))
+    }
+    let interim = |suffix: &String| {
+        let (mut before, after) = json(old, suffix).zip(json(new, suffix)).filter(|(before, after)| before != after)?;
+        before.as_object_mut()?.remove(BEING_REPLACED);
+        let mut both = common(&before, &after)?;
+        both[BEING_REPLACED] = json!({"remedy": "If this lasts, run `seamline versions` on the map, or publish it again.", "old": before, "new": after});
+        Some((suffix.clone(), format!("{both:#}\n").into()))
+    };
+    old.keys().filter(|suffix| suffix.ends_with("/.zattrs")).filter_map(interim).collect()
+}
+
+/// What keeps all readers out while the coordinates change, if another program has given those another type or codec.
+pub(crate) fn notices(old: &Metadata, new: &Metadata) -> Metadata {
+    let values = |chunk: &Bytes| {
+        let length = u64::from(u32::from_le_bytes(*chunk.last_chunk()?));
+        let mut values = vec![0; Some(length).filter(|&it| it <= CHUNK_BYTES_MAX)? as usize];
+        Decompressor::new().gzip_decompress(chunk, &mut values).ok().map(|_| Bytes::from(values))
+    };
     let is_unchanged = |chunk: &&str| {
         let array = chunk.replace("/0", "/.zarray");
-        let [before, after] = [old, new].map(|it| it.get(*chunk).and_then(|it| it.get(TIME.end..)));
-        before == after && ["dtype", "chunks"].iter().all(|key| value(old, (&array, key)) == value(new, (&array, key)))
+        let [before, after] = [old, new].map(|it| {
+            let codec = value(it, (&array, "compressor"))["id"].clone();
+            let content = it.get(*chunk).map(|it| values(it).unwrap_or_else(|| it.clone()));
+            (content, codec, ["dtype", "chunks"].map(|key| value(it, (&array, key))))
+        });
+        before == after
     };
-    let has_same_coordinates = COORDINATES.iter().all(is_unchanged);
-    let is_map = |suffix: &&String| rank(suffix) == Rank::Array && !value(new, (suffix, "shape"))[1].is_null();
-    let mut notices = Metadata::from_iter(old.keys().filter(is_map).map(|suffix| (suffix.clone(), NOTICE.into())));
-    if found.contains_key(CONSOLIDATED) && new.contains_key(CONSOLIDATED) {
-        let index = json(new, CONSOLIDATED).filter(|index| has_same_coordinates && index["metadata"].is_object());
-        let with_notice = |mut index: Value| {
-            index["metadata"]["this map/.is being replaced"] = serde_json::json!({});
-            format!("{index:#}\n").into()
-        };
-        notices.insert(CONSOLIDATED.into(), index.map_or(NOTICE.into(), with_notice));
+    let is_entry = |suffix: &&String| *suffix == CONSOLIDATED || is_map(new, suffix);
+    let entries = old.keys().filter(is_entry).map(|suffix| (suffix.clone(), NOTICE.into()));
+    if COORDINATES.iter().all(is_unchanged) {
+        Metadata::new()
+    } else {
+        entries.filter(|it| new.contains_key(&it.0)).collect()
     }
-    notices
+}
+
+/// Whether a file is the metadata of an array with several dimensions.
+pub(crate) fn is_map(metadata: &Metadata, suffix: &str) -> bool {
+    rank(suffix) == Rank::Array && !value(metadata, (suffix, "shape"))[1].is_null()
+}
+
+pub(crate) fn has_slash(metadata: &Metadata, array: &str) -> bool {
+    value(metadata, (array, SEPARATOR)) == "/"
+}
+
+/// A notice for the old consolidated metadata, if that leads to the names of the new chunks. An install that was never
+/// finished may have left it with another separator than its array's.
+pub(crate) fn early_notice(old: &Metadata, new: &Metadata) -> Metadata {
+    let index = value(old, (CONSOLIDATED, "metadata"));
+    let is_shared = |it: &String| {
+        is_map(new, it) && index.get(&it[1..]).is_some_and(|old| (old[SEPARATOR] == "/") == has_slash(new, it))
+    };
+    Metadata::from_iter(
+        (new.contains_key(CONSOLIDATED) && new.keys().any(is_shared)).then(|| (CONSOLIDATED.into(), NOTICE.into())),
+    )
+}
+
+/// Whether a reader with the old metadata of an array would understand the new chunks.
+pub(crate) fn has_same_meaning(old: &Metadata, new: &Metadata, array: &str) -> bool {
+    let attributes = array.replace("/.zarray", "/.zattrs");
+    let of_array = ["shape", "chunks", "dtype", "fill_value", "order"].map(|key| (array, key));
+    let of_classes = ["class_names", "class_values", "_CRS"].map(|key| (&*attributes, key));
+    of_array.into_iter().chain(of_classes).chain(GRID).all(|field| value(old, field) == value(new, field))
+}
+
+/// Gives an array the other separator, and says in which folder it lies.
+pub(crate) fn switch_names(metadata: &mut Metadata, suffix: &str) -> String {
+    let mut array = json(metadata, suffix).expect("it is an array");
+    array[SEPARATOR] = if has_slash(metadata, suffix) { "." } else { "/" }.into();
+    metadata.insert(suffix.into(), format!("{array:#}\n").into());
+    if let Some(mut index) = json(metadata, CONSOLIDATED).filter(|index| index["metadata"].is_object()) {
+        index["metadata"][&suffix[1..]] = array;
+        metadata.insert(CONSOLIDATED.into(), format!("{index:#}\n").into());
+    }
+    suffix.trim_end_matches(".zarray").into()
 }
 
 /// Gives each array whose chunks would have the names of the old ones the other separator, and says which those are.
-pub(super) fn take_free_names(old: &Metadata, new: &mut Metadata) -> Vec<String> {
-    let mut renamed = Vec::new();
-    for (suffix, folder) in old.keys().filter_map(|suffix| Some((suffix, suffix.strip_suffix(".zarray")?))) {
-        let Some((before, mut array)) = json(old, suffix).zip(json(new, suffix)) else { continue };
-        let has_slash = array[SEPARATOR] == "/";
-        if array["shape"][1].is_null() || has_slash != (before[SEPARATOR] == "/") {
-            continue;
-        }
-        array[SEPARATOR] = if has_slash { "." } else { "/" }.into();
-        new.insert(suffix.clone(), format!("{array:#}\n").into());
-        if let Some(mut index) = json(new, CONSOLIDATED).filter(|index| index["metadata"].is_object()) {
-            index["metadata"][&suffix[1..]] = array;
-            new.insert(CONSOLIDATED.into(), format!("{index:#}\n").into());
-        }
-        renamed.push(folder.to_owned());
-    }
-    renamed
+pub(crate) fn take_free_names(old: &Metadata, new: &mut Metadata) -> Vec<String> {
+    let is_taken =
+        |it: &&String| is_map(new, it) && json(old, it).is_some() && has_slash(old, it) == has_slash(new, it);
+    Vec::from_iter(old.keys().filter(is_taken)).into_iter().map(|array| switch_names(new, array)).collect()
 }
 
 /// For each array, the chunks that a new version leaves out but must have all the same, and a blank chunk.
@@ -119,7 +175,7 @@ pub(super) fn take_free_names(old: &Metadata, new: &mut Metadata) -> Vec<String>
 /// A late write of an earlier version could land on a free name, where readers would find it. So no name that any has
 /// used stays free: none that the old map has, and none at all if that does not tell, as it does not of chunks
 /// that were placed and never committed.
-pub(super) fn gaps_to_fill(
+pub(crate) fn gaps_to_fill(
     parts: &BTreeMap<String, u64>,
     new: &Metadata,
     (found, old): (&Files, &Metadata),
@@ -154,7 +210,7 @@ fn chunking(array: &Value) -> Option<(Vec<u64>, Vec<u64>)> {
 }
 
 /// Those of some files that the readers of a map with this metadata would take for its chunks.
-pub(super) fn read_among<'a>(suffixes: impl Iterator<Item = &'a String>, metadata: &Metadata) -> Vec<&'a String> {
+pub(crate) fn read_among<'a>(suffixes: impl Iterator<Item = &'a String>, metadata: &Metadata) -> Vec<&'a String> {
     let is_read = |suffix: &str| {
         let (grid, _) = chunking(&json(metadata, &array_of(suffix)?)?)?;
         let indices: Vec<u64> =
@@ -183,7 +239,7 @@ fn blank_chunk(array: &Value, sides: &[u64]) -> Option<Bytes> {
 }
 
 /// Whether a file of the old map is named with the separator that its array does not use.
-pub(super) fn is_unread(suffix: &str, old: &Metadata) -> bool {
+pub(crate) fn is_unread(suffix: &str, old: &Metadata) -> bool {
     let array = array_of(suffix).and_then(|array| json(old, &array));
     array.is_some_and(|it| (it[SEPARATOR] == "/") == (dotted(suffix) == suffix))
 }
@@ -195,17 +251,17 @@ fn chunk_of(suffix: &str) -> Option<(&str, &str)> {
 }
 
 /// The suffix of that array's metadata.
-pub(super) fn array_of(suffix: &str) -> Option<String> {
+pub(crate) fn array_of(suffix: &str) -> Option<String> {
     chunk_of(suffix).map(|(array, _)| format!("/{array}/.zarray"))
 }
 
 /// The suffix that such a chunk has with dots in its key.
-pub(super) fn dotted(suffix: &str) -> String {
+pub(crate) fn dotted(suffix: &str) -> String {
     chunk_of(suffix).map_or_else(|| suffix.into(), |(array, key)| format!("/{array}/{}", key.replace('/', ".")))
 }
 
 /// The suffix that a part has at OUT, if the chunks of these arrays get the other separator.
-pub(super) fn name_at_out(suffix: &str, renamed: &[String]) -> String {
+pub(crate) fn name_at_out(suffix: &str, renamed: &[String]) -> String {
     let is_key = |key: &&str| key.bytes().all(|it| it.is_ascii_digit() || b"./".contains(&it));
     match renamed.iter().find_map(|folder| Some((folder, suffix.strip_prefix(folder).filter(is_key)?))) {
         Some((folder, key)) if key.contains('/') => format!("{folder}{}", key.replace('/', ".")),

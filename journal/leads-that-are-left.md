@@ -5,7 +5,7 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Outputs and updates
 
-- In a store, a Python result's picture in a notebook shows whatever map is there now. `weights=result` checks the file, and then passes its name.
+- `weights=result` checks the file, and then passes its name.
 - A restore puts `.msk` in place after the map, so a kill leaves the map without it until `versions` runs. The other order would show the old map with that mask, and no storage changes two names at once.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
 - `areas` of a `.png` without a legend counts no data as the class 255.

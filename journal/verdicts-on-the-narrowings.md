@@ -45,7 +45,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W24 | The manual no longer says that an interrupted writer clears up | **No breach:** it still does. See `test_an_interrupted_writer_clears_up_and_a_killed_one_is_cleared_up_after`, which sends `SIGTERM` |
 | W25 | A failed job's map appears later | **Mended** for detached jobs, which wait for their storage: `test_a_job_whose_store_fails_after_its_commit_ends_only_when_its_map_is_in_place` |
 | W26 | A job that is cancelled while publishing ends as `done` | **No breach:** a cancel after the commit comes too late. In the test of W25 the job stays `publishing`, and ends once, with its map in place |
-| W27 | A job is `done` though no second machine has seen its map | **Open,** no test yet. [The exception stands](../docs/jobs.md) |
+| W27 | A job is `done` though no second machine has seen its map | **Stands,** with an argument. The witness guards against a publisher without the share. [Another machine has seen the very folder of the claim](leases-for-outputs.md), and only a node that sees that claim can commit. To wait for a second look would hold up a job whose map is in place |
 | W28 | A new confidence lies beside the old map | **Mended** for a killed writer, once `seamline versions` has run. **Open** if the map is refused or cancelled ([Q39](bugs/Q39-a-map-and-its-confidence.md)), no test yet |
 | W29 | Some stores make the user remove old sidecars | **No breach:** the command is refused before any work, so no map is shown with the wrong ones ([F36](bugs/F36-F37-late-deletions-of-sidecars.md)) |
 | W30 | Owner and permissions carry over only as far as the writer may give them | **No fix possible:** the kernel lets no ordinary user give a file away, and to write in place would show half a map |

@@ -8,7 +8,7 @@
 
 **The fix.** It is tried where uploads take the place of copies. A store that ignores it takes only new names, by a put. MinIO heeds it. To replace by puts would lose instead: the same map gets the same ETag again, and a late put then undoes a later version.
 
-**What stays open.** A file system with only plain renames has no call that fails if a file has the name. To reserve the name with an empty file does not help, since a program would write into that.
+**What stays open.** A file system with only plain renames has no call that fails if a file has the name. To reserve the name with an empty file does not help, since a program would write into that. We looked for a way again. A folder in its place stops every file, but ours too. A symbolic link can be made only at a free name, but such file systems lack those as well. To create OUT exclusively and fill it would show half a map. To refuse replacements does not help, since a new name has the same instant. Only refusing all outputs would, on exFAT, shared folders of virtual machines and mounted buckets, and the contract promises any path that the client can write.
 
 **Tests.** `test_a_store_that_cannot_refuse_an_upload_replaces_nothing`.
 

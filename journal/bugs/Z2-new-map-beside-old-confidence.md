@@ -16,4 +16,4 @@ By the code, and not run: with `--trust-map` too, the first output is the trust 
 
 **Test.** `test_versions_of_a_map_leaves_it_beside_its_own_confidence`.
 
-**Fixed.** `Log::due` finishes the first output's install before the map's commit. A command with three outputs leaves no intent.
+**Fixed.** `Log::due` finishes the first output's install before the map's commit. Of three outputs, each names the one before it.

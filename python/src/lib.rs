@@ -58,7 +58,7 @@ mod _native {
         loan::{Loan, array_axes, array_coding, array_georeference},
         main,
         raster::{Folder, Reader},
-        results::{NewFile, classes, evaluate, georeference, save_raster},
+        results::{NewFile, classes, evaluate, georeference, is_current, save_raster},
     };
 
     #[pymodule_export]

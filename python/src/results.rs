@@ -22,6 +22,13 @@ pub fn georeference(answer: &Bound<'_, PyAny>) -> PyResult<(Option<String>, Opti
     Ok((georef.to_text(), georef.transform))
 }
 
+/// Whether no later version has been published where the result was.
+#[pyfunction]
+pub fn is_current(python: Python<'_>, answer: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let Answer { written, .. } = read(answer, "the answer")?;
+    Ok(python.detach(|| written.is_current()))
+}
+
 /// The scores of `seamline evaluate`, as JSON.
 #[pyfunction]
 pub fn evaluate(

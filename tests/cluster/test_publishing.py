@@ -240,6 +240,17 @@ def test_no_stored_piece_is_written_again_when_a_node_dies(cluster, store, expec
     assert pieces and pieces <= {"0-7168.tif", "0.14", "0.15"}
 
 
+@pytest.mark.known_bug("P302")
+def test_one_lost_write_costs_the_publisher_no_lease(folders, store, monkeypatch):
+    monkeypatch.delenv("SEAMLINE_STORE_TIMEOUT")
+    cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={store.s3.url}")
+    store.strike("map.zarr/.zgroup")
+    job = detach(cluster, "mosaic:8x600", "-o", f"{store.s3.url}/map.zarr")
+    assert store.struck.wait(rig.HANG_SECONDS)
+    store.heal()
+    assert ending(cluster, job)["state"] == "done" and cluster.count_in_logs("this node gives its lease back") == 0
+
+
 def test_an_install_that_creeps_on_unseen_gives_a_reason(cluster, store):
     copied_at = [0.0]
 

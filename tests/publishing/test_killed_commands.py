@@ -8,8 +8,10 @@ import subprocess
 import pytest
 import rasterio
 
+import corpus
 import jobs
-from outputs import nights_shown
+from bucket import error
+from outputs import nights_shown, write_number
 from writers import needs_strace, started, traced
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -95,3 +97,23 @@ def test_a_file_that_takes_the_name_at_the_last_moment_is_kept_with_only_plain_r
                 disk.write("map.tif", b"mine"), written.append(b"mine")
             os.killpg(writer.pid, signal.SIGCONT)
     assert set(written) <= set(disk.files().values())
+
+
+def test_the_old_confidence_comes_back_if_the_new_map_is_refused(store, nights):
+    jobs.output_of(store.run(*with_confidence(store, nights[0], "map.tif")))
+    is_its_commit = lambda it: it.command == "PUT" and it.key == ".seamline/map.tif/log/00000005.json"
+    store.bucket.once(is_its_commit, lambda _: error(403, "AccessDenied"))
+    assert store.run(*with_confidence(store, nights[1], "map.tif")).returncode == 1
+    assert assert_they_belong_together(store, nights, "map.tif") == "night0"
+
+
+def test_a_map_is_finished_with_its_confidence_and_its_trust_map(store, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for part in "inputs", "weights":
+        corpus.unpack("0.4.0", part, tmp_path)
+    names = {"-o": "map.tif", "--confidence": "sure.tif", "--trust-map": "trust.tif"}
+    command = ["label", "inputs/scenes/a/features.tif", "--weights", "weights/grid.json"]
+    command += [word for flag, name in names.items() for word in (flag, store.url(name))]
+    assert store.kill_at(write_number(0, "trust.tif"), *command)
+    store.versions("map.tif")
+    assert set(names.values()) <= store.files().keys()

@@ -164,3 +164,12 @@ def test_no_late_request_harms_a_map_in_a_store_that_replaces_nothing(nights, tm
         for step, request in enumerate(late):
             writers.send(s3.port, *request)
             assert nights_shown(s3.download(tmp_path / str(step)) / name, nights) == ["night1"]
+
+
+def test_a_notebook_shows_no_later_map_of_a_store_as_a_results_picture(store, nights, monkeypatch):
+    for name, value in store.env.items():
+        monkeypatch.setenv(name, value)
+    result = write("output", nights[0], store.url("map.tif"))
+    assert result._repr_png_()
+    store.publish("map.tif", nights[1])
+    assert result._repr_png_() is None

@@ -34,13 +34,15 @@ assert not any([os.waitpid(pid, 0)[1] for pid in workers])
 """
 
 
-@pytest.mark.known_bug("V9")
 def test_an_update_that_has_ended_can_be_repeated():
     scores = rasters.write("scores.tif", LOGITS)
     seamline.label(scores, "map.tif", scores="logits")
     how = {"pins": rasters.write("pins.tif", np.ones((9, 9), np.uint8)), "update": True, "state": "state"}
     first, second = (seamline.label(scores, "map.tif", scores="logits", **how) for _ in range(2))
-    assert first.digest == second.digest
+    assert first.digest == second.digest and first.rounds == second.rounds
+    rasters.write("pins.tif", np.full((9, 9), 2, np.uint8))
+    with pytest.raises(seamline.BadInput, match="input has changed"):
+        seamline.label(scores, "map.tif", scores="logits", **how)
 
 
 @pytest.mark.known_bug("U18")

@@ -1,7 +1,7 @@
 //! Lets the outputs of one command, such as a map and its confidence, all be published though it is killed between them.
 //!
 //! Each has a log of its own, so they cannot be committed at once. Before the first commit, the writer leaves an *intent*
-//! in the draft of each other output. Once that first commit is there, anybody may make theirs.
+//! in the draft of each other output. Once the commit before it is there, anybody may make its own.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +17,9 @@ use crate::log::{Claim, Log, Standing};
 use crate::state::{DraftId, Position};
 use crate::storage::{Detail, unless_denied};
 
+/// A command has no more outputs before a map. Those of two commands could name each other.
+const EARLIER_OUTPUTS_MAX: usize = 2;
+
 /// A claim without its secret.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Entry {
@@ -26,7 +29,7 @@ struct Entry {
 
 #[derive(Serialize, Deserialize)]
 struct Intent<C> {
-    /// The output that is committed first.
+    /// The output that is committed just before it.
     first: (String, Entry),
     own: Entry,
     source: String,
@@ -79,13 +82,20 @@ impl Log {
 
     /// [Finishes the install](Log::finish_install) that a killed writer has left, and the commit that it has left undone.
     pub fn finish_commit(&self) -> Result<Log, OutputError> {
+        self.finish_after(EARLIER_OUTPUTS_MAX)
+    }
+
+    fn finish_after(&self, earlier_outputs: usize) -> Result<Log, OutputError> {
         let failed = |cause| self.failed(cause);
         let log = self.finish_install()?;
+        let Some(before_those) = earlier_outputs.checked_sub(1) else { return Ok(log) };
         let names = unless_denied(self.storage.entries(&self.layout.drafts())).map_err(failed)?;
         let mut drafts = Vec::from_iter(names.iter().filter_map(|name| DraftId::parse(name)));
         drafts.sort();
         for &draft in drafts.iter().rev().filter(|&&draft| !log.tail.has_ended(draft)) {
-            let Some((draft, contents)) = unless_denied(log.due(draft)).map_err(failed)? else { continue };
+            let Some((draft, contents)) = unless_denied(log.due(draft, before_those)).map_err(failed)? else {
+                continue;
+            };
             return match draft.commit(&contents, &|_| Ok(())) {
                 Ok(_) | Err(OutputError::Overtaken { .. } | OutputError::Unusable(_)) => {
                     log.reread().map_err(failed)?.finish_install()
@@ -97,17 +107,18 @@ impl Log {
     }
 
     /// What a draft's writer had meant to commit, if the time for that has come.
-    fn due(&self, draft: DraftId) -> io::Result<Option<(Draft, Contents)>> {
+    fn due(&self, draft: DraftId, before_those: usize) -> io::Result<Option<(Draft, Contents)>> {
         let text = self.storage.read(&self.intent_of(draft))?.unwrap_or_default();
         let Ok(intent) = serde_json::from_slice::<Intent<Contents>>(&text) else { return Ok(None) };
         let Ok(first) = Log::unread(Path::new(&intent.first.0)) else { return Ok(None) };
-        let is_due = intent.own.draft == draft
+        let is_possible = intent.own.draft == draft
             && intent.is_sound()
-            && matches!(first.trace(&intent.first.1.claim())?.0, Standing::Committed | Standing::Published)
             && files::stamps(&self.shown(&self.tail, Detail::Sizes)?).map == intent.replaced;
-        if is_due {
-            first.reread()?.finish_install().map_err(io::Error::other)?;
+        if !is_possible {
+            return Ok(None);
         }
+        first.reread()?.finish_after(before_those).map_err(io::Error::other)?;
+        let is_due = first.trace(&intent.first.1.claim())?.0 == Standing::Published;
         let mut draft = Draft::new(self.clone(), Terms { overwrite: intent.overwrite, ..Terms::default() });
         draft.resume(intent.own.claim());
         draft.source = intent.source;

@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::draft::{Contents, Draft, Original, Part, Published, Terms, Writer};
 use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
-use crate::log::Log;
+use crate::log::{Event, Log, Record};
 use crate::removal::Origin;
 use crate::state::{Area, DraftId, KeptId, Version};
 use crate::storage::{Detail, each, unless_absent, unless_denied};
@@ -248,5 +248,20 @@ impl Log {
         copied.into_iter().collect::<Result<(), _>>()?;
         contents.parts = large.into_iter().map(|(part, ..)| part).collect();
         Ok(contents)
+    }
+}
+
+impl Draft {
+    /// Brings back the version that its own has replaced, if that `is_wanted` and no other writer has come since.
+    pub fn undo(&self, is_wanted: impl Fn(&Version) -> bool) -> Result<(), OutputError> {
+        let failed = |cause| self.log.failed(cause);
+        let (own, mut has_company) = (self.ticket().draft, false);
+        let look = |record: &Record| has_company |= matches!(record.event, Event::Claim { .. });
+        let tail = self.log.follow(own.claim.number + 1, look).map_err(failed)?.unwrap_or_default();
+        let log = Log { tail: tail.into(), ..self.log.clone() };
+        let is_last = !has_company && !log.tail.is_pending && log.current().is_some_and(|it| it.draft == own);
+        let Some(previous) = log.tail.previous.as_ref().filter(|it| is_last && is_wanted(it)) else { return Ok(()) };
+        let kept = log.versions().map_err(failed)?.into_iter().find(|it| it.version.as_ref() == Some(previous));
+        kept.map_or(Ok(()), |kept| log.restore(&kept).map(drop))
     }
 }

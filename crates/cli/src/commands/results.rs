@@ -35,12 +35,21 @@ pub fn fetch(
 ) -> Result<Answer, Failure> {
     let _writing = Reminder::new(frontend.notes(), format!("fetching and writing {}", to.path.display()));
     frontend.while_writing(&to.clone(), |frontend| {
+        let mut in_place = None;
         let claim = |best: &BestView| {
             to.window = window.map(|window| window.within(&best.model)).transpose()?;
+            in_place = to.holds_update(&best.task, best.report_for_files())?;
+            if in_place.is_some() {
+                return Err(Failure::Failed("the update has been written already".into()));
+            }
             let beginning = beginning.take().unwrap_or_else(|| Beginning::now(&to));
             Ok::<_, Failure>(to.draft(beginning, &best.task, &best.model)?)
         };
-        let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
+        let filled = client.write(job, claim, |done| frontend.step("writing", done));
+        if let Some((files, written)) = in_place {
+            return Ok(Answer { files, written, best: client.best(job)?, window: None });
+        }
+        let (best, draft) = filled?;
         if !best.model.map.min_pixels.is_empty() && best.report.get("written_digest").is_none() {
             frontend.warn("the job has not merged its small patches yet, so this map still has them");
         }

@@ -9,13 +9,14 @@ use seamline_io::OutputError;
 use seamline_model::{Label, Rect, TileId, Tiling};
 use seamline_publish::{Contents, Log, Parent};
 use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, rects, section_name, together};
+use serde_json::{Value, json};
 
 use super::confidence::{Confidence, Measure};
-use super::garbled;
 use super::labels::{PublishedLabels, check_unedited};
 use super::proof::{Index, pixels_with_data, tiles_of};
+use super::{Destination, Layer, Written, garbled};
 use crate::update::Update;
-use crate::{About, Conditionals, Map};
+use crate::{About, Conditionals, Map, Task};
 
 /// A commit records by this key which result it belongs to.
 pub(crate) const RESULT: &str = "result";
@@ -23,6 +24,34 @@ pub(crate) const RESULT: &str = "result";
 /// By this one it names the claim of its OUT, so that a confidence can be told to be that of a map. Two runs may have the
 /// same result, and yet another confidence.
 pub(super) const RUN: &str = "run";
+
+/// By this one it records the [name](name_of) of the update that has made it.
+pub(super) const UPDATE: &str = "update";
+
+/// Tells an update, at the event that its files belong to, from all others of its parent.
+fn name_of(update: &Update, report: &Value) -> String {
+    let text = json!([update, report["round"], report["status"], report["digest"]]).to_string();
+    format!("{:.32}", blake3::hash(text.as_bytes()).to_hex())
+}
+
+impl Destination {
+    /// The names of its files, if each still is what this very update has published. Its parent is then no longer at OUT,
+    /// so it could not be written again.
+    pub fn holds_update(&self, task: &Task, report: &Value) -> Result<Option<(String, Written)>, OutputError> {
+        let (Task::UpdateGrid(update), None) = (task, self.window) else { return Ok(None) };
+        let mut found = Vec::new();
+        for Layer { path, measure, .. } in self.layers() {
+            let is_its_own =
+                |about: &Value| about[UPDATE] == name_of(update, report) && about["measure"] == json!(measure);
+            match Log::read(&path)?.parent()?.filter(|it| is_its_own(&it.version.about)) {
+                Some(own) if own.is_as_written()? => found.push((own.log.place().to_string(), own.version.about)),
+                _ => return Ok(None),
+            }
+        }
+        let (names, (out, about)) = (Vec::from_iter(found.iter().map(|it| &*it.0)).join(" and "), found.swap_remove(0));
+        Ok(Some((names, Written::of_raster(out, &about))))
+    }
+}
 
 pub(super) struct Revision {
     update: Update,
@@ -102,6 +131,10 @@ impl Revision {
 }
 
 impl Revising<'_> {
+    pub fn name(&self, report: &Value) -> String {
+        name_of(&self.revision.update, report)
+    }
+
     /// The next version of an array.
     pub fn array(&self, version: &seamline_publish::Draft) -> Result<Contents, OutputError> {
         let PublishedLabels::Array(array) = &self.labels else { unreachable!("its ending says that it is one") };
@@ -130,7 +163,7 @@ impl Revising<'_> {
         let own = found.filter(|it| {
             it.version.about[RESULT] == self.parent.version.about[RESULT]
                 && it.version.about.get(RUN).is_some_and(|run| *run == self.parent.version.about[RUN])
-                && it.version.about["measure"] == serde_json::json!(measure)
+                && it.version.about["measure"] == json!(measure)
                 && it.is_as_written().unwrap_or(false)
         });
         let repaint = &|block: Rect, values: &mut [u8]| {

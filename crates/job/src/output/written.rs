@@ -18,6 +18,9 @@ pub struct Written {
     pub place: String,
     /// `None` in a store.
     pub stamp: Option<Stamp>,
+    /// What the commit of a raster has recorded of its run.
+    #[serde(default)]
+    run: serde_json::Value,
 }
 
 fn stamp_of(file: Metadata) -> Stamp {
@@ -35,17 +38,20 @@ impl Written {
             let other = stamp_of(found.metadata()?);
             Ok((other != stamp && hash(&found)? == hash(own)?).then_some(other))
         };
-        Written { stamp: of_copy().ok().flatten().or(Some(stamp)), place }
+        Written { stamp: of_copy().ok().flatten().or(Some(stamp)), place, run: Default::default() }
     }
 
     /// For a raster, whose commit has recorded this `about` it.
     pub(super) fn of_raster(place: String, about: &serde_json::Value) -> Written {
         // It is looked at first, since no other version is installed before the log has that.
         let found = std::fs::metadata(&place).ok().map(stamp_of);
-        let is_current = || {
-            let log = seamline_publish::Log::read(place.as_ref());
-            log.is_ok_and(|log| log.current().is_some_and(|it| it.about[RUN] == about[RUN]))
-        };
-        Written { stamp: found.map(|it| if is_current() { it } else { Stamp::default() }), place }
+        let written = Written { stamp: None, place, run: about[RUN].clone() };
+        Written { stamp: found.map(|it| if written.is_current() { it } else { Stamp::default() }), ..written }
+    }
+
+    /// Whether a raster is known to be the last version that was committed at its place.
+    pub fn is_current(&self) -> bool {
+        let log = seamline_publish::Log::read(self.place.as_ref());
+        log.is_ok_and(|log| log.current().is_some_and(|it| it.about[RUN] == self.run))
     }
 }

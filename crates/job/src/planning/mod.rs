@@ -41,6 +41,8 @@ pub struct Planned {
     pub undone_pins: Vec<Rect>,
     /// Whether the model's numbers need another quantum than the parent's, so that every tile wakes.
     pub is_outdated: bool,
+    /// Whether the inputs are known to be those of the parent.
+    pub has_same_inputs: bool,
 }
 
 /// The parent's proof, as far as it has been read.
@@ -130,7 +132,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     };
     let mut settings = settings.clone();
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
-    Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated })
+    Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated, has_same_inputs: suspects.is_empty() })
 }
 
 fn is_in_bytes(grid: &dyn Grid) -> Result<bool, InputError> {

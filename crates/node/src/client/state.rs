@@ -33,6 +33,13 @@ impl Client {
         Ok((client, job.job.parse().map_err(Error::Invalid)?))
     }
 
+    /// The job that a request with this key would repeat: that of the state folder, or the caller's own in a cluster.
+    pub fn earlier_job(&self, key: Option<&str>) -> Result<Option<JobView>, Error> {
+        let Some(key) = key.filter(|_| !matches!(self.place, Place::Alone(..))) else { return self.held_job() };
+        let me = self.me()?.name;
+        Ok(self.jobs()?.into_iter().find(|job| job.user == me && job.description.key == key))
+    }
+
     fn held_job(&self) -> Result<Option<JobView>, Error> {
         let Place::Alone(_, service) = &self.place else { return Ok(None) };
         Ok(self.wait(service.jobs(|job| job))?.pop())

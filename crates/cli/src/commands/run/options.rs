@@ -169,7 +169,7 @@ pub struct OnCluster {
     // journal/bugs/A23-two-jobs-under-one-key.md covers a fault.
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long)]
-    key: Option<String>,
+    pub(super) key: Option<String>,
 
     /// What the caller has read of the output's logs, before some slow work of its own.
     #[arg(skip)]

@@ -1,12 +1,45 @@
 //! `--update`: plans it, and tells the user what they might not expect.
 
-use seamline_job::{Beginning, Model, Planned, plan_update};
+use seamline_job::{Beginning, Model, Planned, Task, plan_update};
+use seamline_node::Client;
+use serde_json::json;
 
-use super::JobOptions;
+use super::{JobOptions, Outcome};
+use crate::commands::results::Answer;
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 
 impl JobOptions {
+    /// Reports the job of its key or its state folder again, if that is the update whose map is at OUT. To plan it anew
+    /// would give another job, since that map would be the parent.
+    pub(super) fn repeat_update(
+        &self,
+        client: &Client,
+        task: &Task,
+        frontend: &mut impl Frontend,
+    ) -> Result<Option<Outcome>, Failure> {
+        let to = self.files.destination().filter(|_| !self.dry_run);
+        let earlier = client
+            .earlier_job(self.on.key.as_deref())?
+            .filter(|it| it.done.as_ref().is_some_and(|it| it["event"] == "done"));
+        let Some((to, job)) = to.zip(earlier.and_then(|it| it.job.parse().ok())) else { return Ok(None) };
+        let best = client.best(job)?;
+        let is_alike = best.task.label_config() == task.label_config();
+        let Some((files, written)) = to.holds_update(&best.task, best.report_for_files())?.filter(|_| is_alike) else {
+            return Ok(None);
+        };
+        if self.on.cluster.is_some() {
+            frontend.event(&json!({"event": "submitted", "job": job.to_string()}))?;
+        }
+        if self.on.detach {
+            return Ok(Some(Outcome::Detached(job.to_string())));
+        }
+        let done = super::follow(client, job, frontend)?;
+        to.check_ending(&done).map_err(Failure::Failed)?;
+        frontend.event(&done)?;
+        Ok(Some(Outcome::Finished(Answer { files, written, best, window: None }.into())))
+    }
+
     /// The settings and the blobs of the job's request. An update starts from the version in the logs that it has read.
     pub(super) fn plan(
         &self,

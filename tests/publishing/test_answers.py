@@ -88,9 +88,9 @@ def test_a_writer_that_is_killed_on_a_real_server_leaves_one_whole_version(real_
     """Only the requests that change OUT are counted."""
     url, env = f"{real_s3.url}/{name}", real_s3.env()
     succeed(*nights[0].command, "-o", url, env=env)
+    is_at_out = lambda method, path: method not in ("GET", "HEAD") and path.startswith(f"/{real_s3.bucket}/{name}")
     for step in itertools.count():
         count, night = itertools.count(), nights[(step + 1) % len(nights)]
-        is_at_out = lambda method, path: method not in ("GET", "HEAD") and path.startswith(f"/{real_s3.bucket}/{name}")
         is_fatal = lambda *request, count=count, step=step: is_at_out(*request) and next(count) >= step * stride
         if not kill_at(is_fatal, real_s3, *night.command, "-o", url):
             break

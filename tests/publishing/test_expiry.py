@@ -3,7 +3,7 @@
 import pytest
 
 import jobs
-from outputs import nights_shown
+from outputs import nights_shown, write_number
 from writers import holds
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -82,3 +82,27 @@ def test_the_next_run_finishes_a_deletion_that_broke_off(store, nights, name, fo
         store.remove(file)
     store.publish(name, nights[3])
     assert left and not store.files().keys() & left
+
+
+@pytest.mark.parametrize("moment", ["map.tif", pytest.param("sure.tif", id="control")])
+def test_the_run_after_a_killed_one_keeps_the_confidence_of_the_last_confirmed_map(store, nights, moment):
+    to = "-o", store.url("map.tif"), "--confidence", store.url("sure.tif")
+    jobs.output_of(store.run(*nights[0].command, *to))
+    confidence = store.files()["sure.tif"]
+    assert store.kill_at(write_number(0, moment), *nights[1].command, *to)
+    jobs.output_of(store.run(*nights[2].command, *to))
+    assert "1" in store.kept("map.tif")
+    assert any(content == confidence for content in store.files().values()), store.kept("sure.tif")
+
+
+@pytest.mark.parametrize("moment", ["map.tif", pytest.param("sure.tif", id="control")])
+def test_a_map_and_its_confidence_can_be_restored_after_a_killed_run(store, nights, moment):
+    to = "-o", store.url("map.tif"), "--confidence", store.url("sure.tif")
+    for night in nights[:2]:
+        jobs.output_of(store.run(*night.command, *to))
+    assert store.kill_at(write_number(0, moment), *nights[2].command, *to)
+    for name in "map.tif", "sure.tif":
+        jobs.output_of(store.restore(name, 1))
+    for night in nights[:3]:
+        jobs.output_of(store.run(*night.command, *to))
+    assert sorted(store.kept("sure.tif").values()) == ["current", "previous"]

@@ -173,3 +173,32 @@ def test_a_notebook_shows_no_later_map_of_a_store_as_a_results_picture(store, ni
     assert result._repr_png_()
     store.publish("map.tif", nights[1])
     assert result._repr_png_() is None
+
+
+@pytest.mark.parametrize("name", ["map.npy", "map.png", pytest.param("map.tif", id="control")])
+def test_a_small_window_replaces_no_larger_one(disk, nights, name):
+    job = *nights[0].plain, "-o", disk.url(name), "--window"
+    jobs.output_of(disk.run(*job, "0,0,12x500"))
+    trial = disk.run(*job, "0,0,5x5")
+    assert trial.returncode == 2 and "--overwrite" in trial.stderr
+
+
+@pytest.mark.parametrize(
+    "width", [pytest.param(400, marks=pytest.mark.known_bug("X203")), pytest.param(2, id="control")]
+)
+def test_an_area_counts_only_within_the_window(disk, nights, tmp_path, width):
+    def area(left, width):
+        transform = rasters.TRANSFORM * rasters.Affine.translation(left, 0)
+        return rasters.write(tmp_path / f"{left}.tif", np.ones((12, width), np.uint8), transform=transform)
+
+    job = *nights[0].plain, "-o", disk.url("map.tif"), "--window", "0,0,12x200", "--aoi"
+    jobs.output_of(disk.run(*job, area(10, 190)))
+    # Either leaves 24 of those 2,280 pixels.
+    trial = disk.run(*job, area(198, width))
+    assert trial.returncode == 2, f"{(rasters.read(disk.path / 'map.tif') != 255).sum()} pixels are left"
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_a_saved_map_has_no_proof_to_be_updated_from(disk, nights, name):
+    write("save", nights[0], disk.url(name))
+    assert "no proof" in rasters.refusal(*nights[1].plain, "--update", "-o", disk.url(name))

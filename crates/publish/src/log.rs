@@ -65,11 +65,17 @@ pub enum Standing {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Event {
-    Claim { seen: Position, author: Author, key: String },
+    Claim {
+        seen: Position,
+        author: Author,
+        key: String,
+    },
     Withdrawal,
     Placing,
     Commit(Arc<Plan>),
     Install,
+    /// The last install is [completed](State::completed) only now.
+    Completion,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -223,15 +229,17 @@ impl Log {
 
     /// Appends the record that leads to this state. If another has taken its number, the error has the state after that.
     pub(crate) fn append(&self, event: Event, state: State) -> io::Result<Result<State, State>> {
-        self.append_record(Record { format: FORMAT, state, event, expired: Vec::new() })
+        self.append_expiring(event, state, Vec::new())
     }
 
-    /// The same for an install.
-    pub(crate) fn append_install(&self, state: State, expired: Vec<Inventory>) -> io::Result<Result<State, State>> {
-        self.append_record(Record { format: FORMAT, state, event: Event::Install, expired })
-    }
-
-    fn append_record(&self, record: Record) -> io::Result<Result<State, State>> {
+    /// The same for a record that lets some versions expire.
+    pub(crate) fn append_expiring(
+        &self,
+        event: Event,
+        state: State,
+        expired: Vec<Inventory>,
+    ) -> io::Result<Result<State, State>> {
+        let record = Record { format: FORMAT, state, event, expired };
         let number = record.state.at.number;
         let place = self.layout.record(number);
         let bytes = Bytes::from(serde_json::to_vec(&record)?);

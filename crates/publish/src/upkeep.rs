@@ -73,7 +73,9 @@ impl Log {
             let next = tail.installed(stamps.clone(), displaced());
             let is_completed = by == Installer::ItsWriter && stamps.is_some();
             let (next, expired) = if is_completed { self.complete(&next) } else { (next, Vec::new()) };
-            tail = self.append_install(next.with_kept_files(count), expired)?.unwrap_or_else(|other| other);
+            tail = self
+                .append_expiring(Event::Install, next.with_kept_files(count), expired)?
+                .unwrap_or_else(|other| other);
         }
         Ok(tail)
     }

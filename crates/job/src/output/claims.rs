@@ -66,7 +66,9 @@ impl Destination {
 
     fn versions(&self, logs: Vec<Log>, writer: &Writer) -> Vec<seamline_publish::Draft> {
         let terms = Terms { writer: writer.clone(), overwrite: self.overwrite };
-        logs.into_iter().map(|log| seamline_publish::Draft::new(log, terms.clone())).collect()
+        let mut versions = Vec::from_iter(logs.into_iter().map(|log| seamline_publish::Draft::new(log, terms.clone())));
+        versions.iter_mut().skip(1).for_each(|version| version.is_companion = true);
+        versions
     }
 
     /// Reads the logs for a job that is yet to be submitted, and writes nothing.
@@ -124,6 +126,10 @@ impl Destination {
     /// Finishes the installs of what has been committed. If that is everything, it gives the names of the files.
     pub fn finish(&self, claims: &Claims) -> Result<Option<String>, OutputError> {
         let is_published = self.for_each_claim(claims, seamline_publish::Draft::finish)? == Standing::Published;
+        if is_published {
+            // What is left costs only room, until the next run.
+            self.resumed(claims, &Writer::default())?.iter().skip(1).for_each(|version| drop(version.complete()));
+        }
         Ok(is_published.then(|| self.paths().map(|path| path.display().to_string()).collect::<Vec<_>>().join(" and ")))
     }
 

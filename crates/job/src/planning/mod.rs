@@ -176,7 +176,10 @@ impl<'a> Proof<'a> {
         let names = Vec::from_iter(parent.names(Area::Extras).filter(|&name| name != INDEX));
         let heads = parent.read_extras(&names, Section::HEAD_BYTES)?;
         let heads = names.into_iter().zip(heads).map(|(name, bytes)| Some((name, Section::head(&bytes?)?)));
-        let heads = heads.collect::<Option<_>>().ok_or_else(|| refusals::no_proof(&parent.log))?;
+        let heads = heads
+            .collect::<Option<BTreeMap<_, _>>>()
+            .filter(|it| !it.is_empty())
+            .ok_or_else(|| refusals::no_proof(&parent.log))?;
         Ok(Proof { parent, index, heads, read: BTreeSet::new(), tiles: BTreeMap::new() })
     }
 

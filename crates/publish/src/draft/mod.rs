@@ -152,6 +152,8 @@ pub struct Draft {
     pub log: Log,
     /// On what terms it is published.
     pub terms: Terms,
+    /// Whether its run has another output to commit after it, and only then [completes](Draft::complete) it.
+    pub is_companion: bool,
     claim: Claim,
     /// The folder of the draft in which [`Part::File`] waits.
     pub(crate) source: String,
@@ -171,6 +173,7 @@ impl Draft {
         Draft {
             log,
             terms,
+            is_companion: false,
             claim: Claim::default(),
             source,
             has_begun: Arc::default(),
@@ -300,7 +303,7 @@ impl Draft {
 
     /// Who it is to the version of its own claim.
     fn installer(&self) -> Installer {
-        if self.claim.is_from_an_intent { Installer::Another } else { Installer::ItsWriter }
+        if self.claim.is_from_an_intent || self.is_companion { Installer::Another } else { Installer::ItsWriter }
     }
 
     fn author(&self) -> Author {
@@ -619,6 +622,23 @@ impl Draft {
             ..Version::default()
         };
         Ok((version, plan.into()))
+    }
+
+    /// Lets a companion's earlier versions expire, once all the outputs of its run are in place.
+    pub fn complete(&self) -> Result<(), OutputError> {
+        loop {
+            let (standing, state) = self.trace()?;
+            let is_current = state.current.as_ref().is_some_and(|it| it.draft.claim == self.id().claim);
+            if standing != Standing::Published || !is_current || state.uncompleted == 0 || state.spares().count() == 0 {
+                return Ok(());
+            }
+            let (next, expired) = self.log.complete(&state.claimed());
+            let appended = self.log.append_expiring(Event::Completion, next, expired);
+            if let Ok(state) = appended.map_err(|cause| self.log.failed(cause))? {
+                self.log.collect(&state);
+                return Ok(());
+            }
+        }
     }
 
     /// Finishes the install, if it is committed, and says what has become of it then.

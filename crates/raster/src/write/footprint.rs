@@ -34,7 +34,7 @@ impl Footprint {
         };
         let overlaps = own.iter().zip(others).all(|(a, b)| a[0] < b[1] && b[0] < a[1]);
         // On another grid, the same outline takes in a few pixels more or fewer.
-        let margin = if self.frame == other.frame { 1.0 } else { 0.9 };
+        let margin = if self.frame == other.frame { 1.0 } else { 0.97 };
         overlaps && self.pixels as f64 * own_pixel < margin * other.pixels as f64 * others_pixel
     }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use seamline_io::{OutputError, Staged, access};
-use seamline_model::InputError;
+use seamline_model::{InputError, Rect};
 use seamline_publish::{Draft, Log, Occupant, Rights};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ const COMPANIONS: [&str; 8] = [".vrt.pieces", ".aux.xml", ".ovr", ".msk", ".tfw"
 
 /// The ground that a map covers. Its commit records that.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Extent {
+pub struct Extent {
     height: u64,
     width: u64,
     bands: usize,
@@ -35,7 +35,12 @@ pub(super) struct Extent {
 }
 
 impl Extent {
-    pub fn of(product: &Product) -> Extent {
+    /// That of some pixels of a grid, in one band.
+    pub fn of_window(grid: &Georef, Rect { top, left, height, width }: Rect) -> Extent {
+        Extent { height: height as u64, width: width as u64, bands: 1, transform: grid.window(top, left).transform }
+    }
+
+    pub(super) fn of(product: &Product) -> Extent {
         let (height, width) = (product.height as u64, product.width as u64);
         Extent { height, width, bands: product.content.bands(), transform: product.georef.transform }
     }
@@ -51,7 +56,7 @@ impl Extent {
     }
 
     /// Whether it lies within another and leaves some of that out. Without a georeference, only a window is known to.
-    fn is_part_of(&self, whole: &Extent, is_window: bool) -> bool {
+    pub fn is_part_of(&self, whole: &Extent, is_window: bool) -> bool {
         let (height, width) = (self.height as f64, self.width as f64);
         let limits = [whole.height as f64, whole.width as f64];
         let Some([x, a, b, y, d, e]) = self.transform.filter(|_| whole.transform.is_some()) else {

@@ -87,6 +87,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Reading rasters whose blocks are not our tiles](reading-rasters.md) | What to do when a file's blocks are not our tiles |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Refusing input by the look of its values](refusing-by-look.md) | When do a raster's values show that it is not what it is given as |
+| [Replacing a Zarr](replacing-a-zarr.md) | How a Zarr stays readable while it is replaced, and what no writer can do for a reader that stays open |
 | [Resuming a network, and the store that it leaves](resuming-a-network.md) | When `predict` may rely on windows that are stored already |
 | [Rules as terms of the model](rules-as-terms.md) | How do an area of interest, a legend's rules and an earlier map enter a model without weakening its proof? |
 | [Scores without a survey, and pixels without data](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |

@@ -77,6 +77,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
 - [C201: a revocation after a recovery is undone when the missing machines return](C201-a-revocation-after-a-recovery.md)
+- [C203: An open reader of a Zarr on a disk got a corner of the new map](C203-an-open-zarr-and-another-grid.md)
 - [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
 - [A file on a server without ETags and dates was known by its size alone](D2-a-server-that-names-no-version.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
@@ -456,6 +457,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [P20: The run after a killed writer deleted the last map that anybody had seen](P20-the-last-map-after-a-killed-writer.md)
 - [P21: Whatever lay in an expired version's folder was deleted](P21-an-edit-after-the-expiry.md)
 - [P22: An update kept overviews that another program had rewritten](P22-rewritten-overviews.md)
+- [P301: A deletion that failed within a batch was not repeated](P301-a-failure-within-a-batch.md)
+- [P302: One lost write costs the publisher its lease](P302-a-lost-write-costs-the-lease.md)
+- [P303: A notebook showed a later map as a result's picture](P303-the-picture-of-a-later-map.md)
 - [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
 - [A recovery went on past a survivor that it could not read](Q21-a-survivor-that-could-not-be-read.md)
@@ -467,6 +471,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Q35: others' jobs in a reason](Q35-others-jobs-in-a-reason.md)
 - [A file that took OUT's name at the last moment was lost](Q38-a-file-that-takes-the-name.md)
 - [A killed writer left a new confidence beside the old map](Q39-a-map-and-its-confidence.md)
+- [Q40: A copy of a `.vrt` in another folder loses its pieces](Q40-a-copy-of-an-index-elsewhere.md)
 - [Two hurried runs deleted the last converged map](Q41-the-last-converged-map.md)
 - [Open: `predict` keeps another network's windows under the same version](Q42-another-network-under-one-version.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
@@ -610,11 +615,15 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V6. `--aoi-margin` was ignored if the area was a raster](V6-a-margin-around-a-raster.md)
 - [V7. An update blanked a Zarr that xarray had saved again](V7-a-zarr-saved-again.md)
 - [V8. An update missed a new scale of byte logits](V8-bytes-with-a-new-scale.md)
+- [V9: An update that had published could not be repeated](V9-a-repeated-update.md)
 - [V10. A second `--pins` dropped the first](V10-pins-given-twice.md)
 - [V11. In `--min-area`, a group overruled its only class](V11-a-group-of-one-class.md)
 - [V12. Longitudes and latitudes were read as columns and rows](V12-degrees-as-pixels.md)
 - [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
+- [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
+- [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)
+- [X203: A window's map gave way to a small part of itself](X203-a-part-of-a-window.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

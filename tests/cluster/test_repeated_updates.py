@@ -21,7 +21,7 @@ def test_an_update_is_repeated_only_while_its_own_files_are_in_place(identity, t
     disk, night = Folder(tmp_path), Night(tmp_path, 0)
     to = "-o", disk.url("map.vrt"), "--confidence", disk.url("sure.tif")
     jobs.output_of(disk.run(*night.command, *to))
-    pins = rasters.write(tmp_path / "pins.tif", np.ones((9, 9), np.uint8))
+    pins = rasters.write(tmp_path / "pins.tif", np.uint8(night.labels[:9, :9] + 1) % 5)
     update = *night.command, *to, "--pins", pins, "--update", "--json"
     first, second = (jobs.events_of(jobs.output_of(disk.run(*update, *identity)))[-1] for _ in range(2))
     assert first["update"]["changed_pixels"] > 0 and first | {"stats": 0} == second | {"stats": 0}

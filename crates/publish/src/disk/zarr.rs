@@ -51,8 +51,10 @@ impl Disk {
 
         let names = Vec::from_iter(step.parts.keys().map(|it| (it.clone(), zarr::name_at_out(it, &renamed))));
         let moves = || names.iter().filter(|(old, new)| old != new);
+        let is_of_another_kind = !old.keys().any(|suffix| zarr::is_map(&new, suffix));
         let is_outdated = |suffix: &&String| {
-            let has_gone = |array: String| found.contains_key(&array) && !new.contains_key(&array);
+            let has_gone =
+                |array: String| is_of_another_kind && found.contains_key(&array) && !new.contains_key(&array);
             !step.parts.contains_key(*suffix)
                 && (zarr::is_unread(suffix, &new) || zarr::array_of(suffix).is_some_and(has_gone))
         };

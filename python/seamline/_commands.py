@@ -176,7 +176,8 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
 
     drawing = Drawing(own.field, own.layer, legend, *how)
     if command == "evaluate":
-        for labels, truth in zip(operands[::2], operands[1::2], strict=False):
+        # From the last, as `swap` goes, since one file may be the truth of several maps.
+        for labels, truth in reversed(list(zip(operands[::2], operands[1::2], strict=False))):
             if is_polygons(truth):
                 swap(truth, Drawing(own.field, own.layer, legend or Map(labels).legend(), *how).raster(truth, labels))
     elif command == "learn":

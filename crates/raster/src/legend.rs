@@ -225,10 +225,9 @@ impl Legend {
     /// renamed, and so has the same code and a name that is gone.
     pub fn find_in(&self, earlier: &Legend) -> Vec<Option<usize>> {
         let (Codes(codes), Codes(earlier_codes)) = (self.codes(), earlier.codes());
-        let is_gone = |old: usize| self.names().all(|name| name != earlier.classes[old].name);
-        let find = |(class, code): (&Class, u16)| {
-            let namesakes: Vec<usize> =
-                (0..earlier.classes.len()).filter(|&old| earlier.classes[old].name == class.name).collect();
+        let all_namesakes = self.namesakes_in(earlier);
+        let is_gone = |old: usize| all_namesakes.iter().all(|namesakes| !namesakes.contains(&old));
+        let find = |(namesakes, code): (&Vec<usize>, u16)| {
             let same_code = (0..earlier.classes.len()).find(|&old| earlier_codes[old] == code);
             match namesakes[..] {
                 [] => same_code.filter(|&old| is_gone(old)),
@@ -236,7 +235,25 @@ impl Legend {
                 _ => same_code.filter(|old| namesakes.contains(old)),
             }
         };
-        self.classes.iter().zip(codes).map(find).collect()
+        all_namesakes.iter().zip(codes).map(find).collect()
+    }
+
+    /// Whether it has the name of any class of an earlier legend, however that is typed.
+    pub fn shares_a_name_with(&self, earlier: &Legend) -> bool {
+        self.namesakes_in(earlier).iter().any(|namesakes| !namesakes.is_empty())
+    }
+
+    /// For each of its classes, those of an earlier legend that have its very name. Failing those, the ones that have
+    /// it in another spelling, which is not that of another of its classes.
+    fn namesakes_in(&self, earlier: &Legend) -> Vec<Vec<usize>> {
+        let unclaimed = |old: &str| self.names().all(|name| name != old).then(|| plain(old));
+        let respelt: Vec<_> = earlier.names().map(unclaimed).collect();
+        let namesakes = |name: &str| {
+            let (all, spelling) = (0..earlier.classes.len(), Some(plain(name)));
+            let exact: Vec<_> = all.clone().filter(|&old| earlier.classes[old].name == name).collect();
+            if exact.is_empty() { all.filter(|&old| respelt[old] == spelling).collect() } else { exact }
+        };
+        self.names().map(namesakes).collect()
     }
 
     /// The codes of the classes in annotations, and then those of the groups.
@@ -265,6 +282,14 @@ impl Legend {
     pub fn of_names(names: &[String]) -> Legend {
         let classes: Vec<_> = names.iter().map(|name| Class { name: name.clone(), ..Class::default() }).collect();
         Legend { classes: if classes.iter().all(Class::is_sound) { classes } else { Vec::new() }, groups: Vec::new() }
+    }
+
+    /// The one that the names of a network's bands make. A single band is the second of two classes.
+    pub fn of_bands(names: &[String]) -> Legend {
+        match names {
+            [only] => Legend::of_names(&[format!("not {only}"), only.clone()]),
+            names => Legend::of_names(names),
+        }
     }
 
     /// The name of each class, or none.

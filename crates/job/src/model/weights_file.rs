@@ -82,7 +82,7 @@ impl WeightsFile {
             return Err(InputError::Invalid(format!("{name} does not fit the weights' classes, {names:?}; {fix}")));
         }
         // A legend that keeps no name at all is a translation, and may have codes of its own.
-        let keeps_a_name = given.names().any(|name| self.legend.names().any(|old| old == name));
+        let keeps_a_name = given.shares_a_name_with(&self.legend);
         let replaced = given.names().zip(self.legend.names()).zip(&sources).find(|(_, source)| source.is_none());
         if let Some(((new, old), _)) = replaced.filter(|_| keeps_a_name) {
             return Err(InputError::Invalid(format!(

@@ -1,0 +1,30 @@
+"""Classes keep their names in learning, and under weights."""
+
+import numpy as np
+import pytest
+import rasterio
+
+import rasters
+import seamline
+
+pytestmark = pytest.mark.usefixtures("in_a_new_folder")
+
+NAMES = ["water", "trees", "urban"]
+TRUTH = np.uint8(np.random.default_rng(1).integers(0, 3, (5, 5)).repeat(12, 0).repeat(12, 1))
+LOGITS = np.float32(3 * (np.arange(3)[:, None, None] == TRUTH) + np.random.default_rng(2).normal(size=(3, 60, 60)))
+
+
+def legend(names):
+    return {"classes": [{"name": name} for name in names]}
+
+
+def learn(features, annotations=None, **how):
+    annotations = annotations or rasters.write("truth.tif", TRUTH)
+    seamline.learn(features, "weights.json", annotations=annotations, threads=1, **how)
+
+
+@pytest.mark.parametrize("names", [["Trees", "Urban", "Water"], ["trees ", "Water", "urban"]])
+def test_weights_follow_their_classes_into_another_order_and_spelling(names):
+    learn(image := rasters.write("image.tif", LOGITS), legend=legend(NAMES))
+    labels = seamline.label(image, weights="weights.json", legend=legend(names), threads=1).labels
+    assert (np.array([NAMES.index(it.strip().lower()) for it in names])[labels] == TRUTH).mean() > 0.9

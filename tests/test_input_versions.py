@@ -45,7 +45,7 @@ def mapped_chunk(folder):
         (mapped_chunk, "."),
         (mapped_array, "/dev/shm"),
         (mapped_tiff, "/dev/shm"),
-        pytest.param(mapped_chunk, "/dev/shm", marks=pytest.mark.known_bug("D1")),
+        (mapped_chunk, "/dev/shm"),
     ],
 )
 def test_an_edit_through_a_memory_map_is_noticed(write, parent):

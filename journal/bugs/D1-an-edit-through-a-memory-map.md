@@ -6,7 +6,7 @@ A reviewer of the core labeled a `.npy` with `--state`, changed 2,000 pixels thr
 
 **Fix.** `Fingerprint::take` first writes the file's dirty pages back, so that any later write moves its time. So does the listing of an uncompressed Zarr. On tmpfs no page is ever clean, so there the fingerprint has a digest of the whole file. Warm starts, UAI files and Python's arrays were known by their content already.
 
-A mapped edit of a Zarr's chunk on tmpfs still passes. So does one that is made on tmpfs while a job runs, to pixels that it reads only once.
+The stamp of an uncompressed Zarr's chunk on tmpfs covers its bytes too, and a reader compares them when it first opens the chunk. An edit that is made on tmpfs while a job runs, to pixels that it reads only once, still passes in that job.
 
 **Tests.** `test_an_edit_through_a_memory_map_is_noticed`.
 

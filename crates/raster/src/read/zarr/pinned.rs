@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use seamline_io::Witness;
 use seamline_io::memory::{self, Reservation};
 use seamline_model::{InputError, Rect};
 use seamline_store::{ListedFile, Object, Place, Stamp};
@@ -32,6 +33,8 @@ const LOOKS_MAX: u64 = 256;
 const ROWS_LISTED_MAX: usize = 4096;
 const ROWS_AT_ONCE: usize = 64;
 const SETTLED_AT_ONCE: usize = 16;
+/// So much of a file is read at a time for its digest.
+const HASHED_BYTES: usize = 1 << 18;
 
 /// The memory for one file while the manifest is made.
 const FOUND_BYTES: u64 = 96;
@@ -121,6 +124,8 @@ pub(super) struct Pinned {
     pub longest_bytes: u64,
     /// By layer and row.
     counted: Recent<[u64; 2], Arc<Mutex<bool>>>,
+    /// The listed stamp of each file whose bytes have been found to be the pinned ones.
+    verified: Mutex<BTreeMap<File, Stamp>>,
 }
 
 #[derive(Default)]
@@ -303,7 +308,12 @@ impl FileGrid {
 
     fn find(&self, span: &[Range<u64>; 2], is_partial: bool) -> Result<Found, InputError> {
         let (found, place) = (Mutex::new(Found::default()), &self.arrays[0].0);
-        let note = |array: usize, listed: Vec<ListedFile>| {
+        let note = |array: usize, mut listed: Vec<ListedFile>| {
+            if self.may_be_mapped {
+                let stamps =
+                    side_by_side(&listed, SETTLED_AT_ONCE, |it| self.settled_stamp(array, &it.name, it.stamp))?;
+                listed.iter_mut().zip(stamps).for_each(|(file, stamp)| file.stamp = stamp);
+            }
             let (mut files, mut named, mut stored_bytes, mut longest_bytes) = (Vec::new(), Vec::new(), 0u64, 0);
             for ListedFile { name, size, stamp } in listed {
                 let file =
@@ -316,11 +326,6 @@ impl FileGrid {
                     named.push((hash(name.as_bytes()), stamp));
                     longest_bytes = longest_bytes.max(size);
                 }
-            }
-            if self.may_be_mapped {
-                side_by_side(&files, SETTLED_AT_ONCE, |&(file, _)| {
-                    self.place(file).open()?.as_ref().and_then(Object::near).map(|it| it.settle()).transpose()
-                })?;
             }
             let mut found = found.lock().unwrap();
             found.reservation.grow(named.len() as u64 * FOUND_BYTES, place)?;
@@ -348,6 +353,20 @@ impl FileGrid {
             side_by_side(&lines, ROWS_AT_ONCE, list)?;
         }
         Ok(found.into_inner().unwrap())
+    }
+
+    /// The stamp of a file that may be edited through a memory map. Where that moves no time, it covers the bytes too.
+    fn settled_stamp(&self, array: usize, key: &str, listed: Stamp) -> Result<Stamp, InputError> {
+        let Some(file) = self.file(array, key) else { return Ok(listed) };
+        let Some(object) = self.place(file).open()? else { return Ok(listed) };
+        if Object::near(&object).map(|it| it.settle()).transpose()? != Some(Witness::Content) {
+            return Ok(listed);
+        }
+        let mut hasher = blake3::Hasher::new();
+        for start in (0..object.size()).step_by(HASHED_BYTES) {
+            hasher.update(&object.read(start..object.size().min(start + HASHED_BYTES as u64))?);
+        }
+        Ok(Stamp::of(&(listed, hasher.finalize().as_bytes())))
     }
 
     /// Each with the number of files in its line. The rim of a window is seldom read, so there all absent files are.
@@ -392,12 +411,31 @@ impl Pinned {
     pub fn new(grid: FileGrid, manifest: &Manifest, head: &Head, store: &Place) -> Result<Pinned, InputError> {
         let span = grid.span(manifest::region_for(manifest.window, grid.extent).unwrap_or(grid.extent));
         let parts = Parts::new(manifest, store, crate::read::manifest_now)?;
-        Ok(Pinned { grid, span, parts, longest_bytes: head.longest_bytes, counted: Mutex::default() })
+        Ok(Pinned {
+            grid,
+            span,
+            parts,
+            longest_bytes: head.longest_bytes,
+            counted: Mutex::default(),
+            verified: Mutex::default(),
+        })
     }
 
     /// What the manifest says of a file of one of the arrays.
     pub fn of_key(&self, array: usize, key: &str) -> Result<Pin, InputError> {
         self.grid.file(array, key).map_or(Ok(Pin::None), |file| self.of(file))
+    }
+
+    /// Whether a file that is listed with this stamp was pinned by its bytes, and still has them. A shard is read in
+    /// many parts, so each file is compared only once.
+    pub fn has_same_bytes(&self, array: usize, key: &str, listed: Stamp) -> Result<bool, InputError> {
+        let Some(file) = self.grid.file(array, key).filter(|_| self.grid.may_be_mapped) else { return Ok(false) };
+        if self.verified.lock().unwrap().get(&file) == Some(&listed) {
+            return Ok(true);
+        }
+        let is_same = self.of(file)? == Pin::Present(self.grid.settled_stamp(array, key, listed)?);
+        self.verified.lock().unwrap().extend(is_same.then_some((file, listed)));
+        Ok(is_same)
     }
 
     /// The pixels and the stamp of each file that is there, and if so asked, 0 for each that is absent.

@@ -52,7 +52,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W31 | GDAL cannot place a rotated Zarr, and a vertical CRS is dropped | **Open,** no test yet. [Both limits stand](../docs/outputs.md#maps) |
 | W32 | Requests to a store are repeated for only three minutes | **No breach** in the three minutes, which the promise itself names. The 20 tries and the 30 s for a write are **not yet examined** |
 | W33 | A file is known by size and time, with no sample of its bytes | **Not yet examined.** A related case on tmpfs is **mended:** `test_an_edit_through_a_memory_map_is_noticed` |
-| W34 | A file's holes stay holes in a VRT that overrules its nodata | **Open,** no test yet. Such a VRT is [neither read as in GDAL nor refused](../docs/rasters.md) |
+| W34 | A file's holes stay holes in a VRT that overrules its nodata | **Mended:** [such a VRT is refused](bugs/W34-a-vrt-that-overrules-nodata.md) |
 | W35 | A denied sidecar counts as absent in a bucket that cannot be listed | **No breach:** the promise is about a sidecar that the store lists. Without that right, S3 denies missing files too |
 | W36 | Two sentences on learning have left the manual | **No breach:** the behaviour is still tested, by `test_weights_follow_their_classes_into_a_legend_of_another_order` and `test_every_door_gives_the_same_weights_and_the_same_map_under_them` |
 | W37 | A warm start needs an unchanged problem | **No breach:** the changelog of 0.3.0 announced it, and the job is otherwise a fresh one, bit for bit ([N30](bugs/N30-a-smaller-correction.md)) |

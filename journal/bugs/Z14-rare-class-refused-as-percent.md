@@ -12,4 +12,4 @@ Also, `learn --scores probabilities` refuses three scenes from one network if on
 
 **Test.** In `tests/python/test_near_misses.py`.
 
-**Open.** No fix has been tried yet.
+**Fixed in part.** Before this refusal, a band of up to 2^29 pixels is read until a byte disproves it. That costs a true refusal some seconds. A larger band is still judged by its sample, and each scene alone: both are **open**.

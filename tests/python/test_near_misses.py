@@ -91,9 +91,7 @@ def test_a_zarr_array_takes_no_transform_from_further_up_than_its_path_does(tmp_
     assert places[0] == places[1]
 
 
-@pytest.mark.parametrize(
-    "side", [1024, pytest.param(6000, marks=pytest.mark.known_bug("Z14"))], ids=["control", "large"]
-)
+@pytest.mark.parametrize("side", [1024, 6000], ids=["control", "large"])
 def test_a_rare_class_in_bytes_is_labeled(tmp_path, side):
     noise = np.uint8(60 * np.random.default_rng(0).random((1, 1000, 1000)) ** 30)
     values = np.tile(noise, (1, 6, 6))[:, :side, :side]

@@ -99,6 +99,9 @@ impl Raster {
             let masked = self.viewed(View { alpha: Some(AlphaBand::Mask), ..View::default() });
             return masked.look_at_scores(are_logits, window, is_trusted);
         }
+        if !is_seen_whole && matches!(by_kind.verdict(), Verdict::Mistaken(Mistake::NoScale | Mistake::ZerosAndOnes)) {
+            self.read_on(&image, &mut *by_kind)?;
+        }
         if !is_trusted {
             [last.verdict(), undeclared.verdict(), by_kind.verdict()].into_iter().try_for_each(|it| self.judge(it))?;
         }

@@ -16,6 +16,9 @@ const SQUARES_MIN: u64 = 16;
 const SEARCHED: usize = 16;
 const SEARCHED_SIDE: usize = 32;
 
+/// A band of more pixels is judged by its sample alone, so that a refusal is quick.
+const READ_WHOLE_MAX: usize = 1 << 29;
+
 /// The most squares that are fetched ahead.
 const AHEAD_MAX: usize = 16;
 
@@ -88,6 +91,17 @@ impl Raster {
             }
         }
         Raster::tally(image, &squares[seen..], rows, tallies).map(|_| false)
+    }
+
+    /// Gives all the squares of a single band to a tally until that is satisfied, since a sample misses what is rare.
+    pub(super) fn read_on(&self, image: &Opened, tally: &mut dyn Tally) -> Result<(), InputError> {
+        let extent = self.header.extent();
+        if extent.area() > READ_WHOLE_MAX {
+            return Ok(());
+        }
+        let _reservation = self.reserve_for_sample(TILE_SIDE * TILE_SIDE)?;
+        let squares: Vec<_> = rects::parts(extent, TILE_SIDE, TILE_SIDE).collect();
+        Raster::tally(image, &squares, TILE_SIDE, &mut [tally]).map(drop)
     }
 
     /// Gives some squares to the tallies, so many rows at a time. `None` once those have seen enough, and else the squares

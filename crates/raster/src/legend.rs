@@ -159,13 +159,14 @@ impl Legend {
     /// Says how it would give one of a raster's named bands the name or the code of another class. A single band is
     /// the second class.
     pub fn check_order(&self, raster: &Header) -> Result<(), String> {
-        self.check_order_of(&raster.names)?;
+        self.check_order_of(&raster.names, 1)?;
         let mut others = raster.doubts.other_names.iter().filter(|names| names.len() == raster.bands);
-        let misfit = others.try_for_each(|names| self.check_order_of(names));
+        let misfit = others.try_for_each(|names| self.check_order_of(names, 0));
         misfit.map_err(|why| format!("{why}, or if the bands are not in that order any more, name them anew"))
     }
 
-    fn check_order_of(&self, bands: &[String]) -> Result<(), String> {
+    /// Numbers that rise by one from at most `first_max` only count the bands.
+    fn check_order_of(&self, bands: &[String], first_max: u16) -> Result<(), String> {
         let (names, Codes(codes)) = (self.names().map(plain).collect::<Vec<_>>(), self.codes());
         let own = names.iter().skip(usize::from(bands.len() == 1));
         let is_misplaced = |(spellings, own): (BTreeSet<String>, &String)| {
@@ -174,7 +175,8 @@ impl Legend {
         let is_shuffled = match bands.iter().map(|band| band.parse().ok()).collect::<Option<Vec<u16>>>() {
             // Bands that are only counted say nothing.
             Some(numbers)
-                if numbers.first() <= Some(&1) && numbers.windows(2).all(|it| it[1].wrapping_sub(it[0]) == 1) =>
+                if numbers.first() <= Some(&first_max)
+                    && numbers.windows(2).all(|it| it[1].wrapping_sub(it[0]) == 1) =>
             {
                 false
             }

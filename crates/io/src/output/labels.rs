@@ -62,6 +62,14 @@ impl LabelFile {
         Ok(LabelFile { window, written: 0, format })
     }
 
+    /// A picture declares that this label means no data.
+    pub fn with_hole(mut self, hole: Option<Label>) -> LabelFile {
+        if let Format::Picture(picture, _) = &mut self.format {
+            picture.hole = hole;
+        }
+        self
+    }
+
     /// The file shows every `step`-th row and column. Only a picture of a huge grid has a step above 1.
     pub fn step(&self) -> usize {
         match &self.format {

@@ -17,6 +17,8 @@ pub struct Picture {
     step: usize,
     width: usize,
     pixels: Vec<Label>,
+    /// The value that means no data. It is transparent, which is how GDAL knows it.
+    pub hole: Option<Label>,
 }
 
 impl Picture {
@@ -25,7 +27,7 @@ impl Picture {
         let step = (height.max(width).div_ceil(SIDE_MAX)..).find(fits).expect("one pixel fits");
         let (height, width) = (height.div_ceil(step), width.div_ceil(step));
         let staged = Staged::create(path, (height * width) as u64)?;
-        Ok(Picture { staged, step, width, pixels: vec![0; height * width] })
+        Ok(Picture { staged, step, width, pixels: vec![0; height * width], hole: None })
     }
 
     pub fn step(&self) -> usize {
@@ -48,6 +50,9 @@ impl Picture {
             let mut encoder = png::Encoder::new(BufWriter::new(file), width, height);
             encoder.set_color(png::ColorType::Indexed);
             encoder.set_palette((0..=Label::MAX).flat_map(colour).collect::<Vec<u8>>());
+            if let Some(hole) = self.hole.filter(|hole| self.pixels.contains(hole)) {
+                encoder.set_trns((0..=hole).map(|label| if label == hole { 0 } else { u8::MAX }).collect::<Vec<u8>>());
+            }
             let mut writer = encoder.write_header()?;
             writer.write_image_data(&self.pixels)?;
             Ok(writer.finish()?)

@@ -26,7 +26,10 @@ pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling
     let window = to.window.unwrap_or(tiling.shape().rect());
     let (depth, top) = (task.depth(tiling.shape().labels), task.top());
     let file = match task.goal() {
-        Goal::Label => File::Labels(LabelFile::create(&to.path, window, model.map.legend.code_table())?),
+        Goal::Label => {
+            let file = LabelFile::create(&to.path, window, model.map.legend.code_table())?;
+            File::Labels(file.with_hole(model.map.hole(tiling.shape().labels)))
+        }
         _ => File::Marginals(BeliefFile::create(&to.path, window, depth)?),
     };
     Ok(Box::new(ArraySink { to: to.clone(), tiling, window, map: model.map.clone(), depth, top, file }))

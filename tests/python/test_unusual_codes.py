@@ -1,0 +1,33 @@
+"""Numbers that stand for something else: a hole, a class, an opaque pixel, or a thousand."""
+
+import numpy as np
+import pytest
+import xarray
+
+import rasters
+import seamline
+
+pytestmark = pytest.mark.usefixtures("in_a_new_folder")
+
+LOGITS = np.float32(np.random.default_rng(0).normal(0, 3, (3, 20, 30)))
+HOW = {"scores": "logits", "threads": 1}
+
+
+def test_the_holes_of_a_picture_are_no_class():
+    logits = LOGITS.copy()
+    logits[:, :5] = np.nan
+    seamline.label(rasters.write("a.tif", logits), "map.png", **HOW)
+    classes = seamline.areas("map.png")["classes"]
+    assert [it["value"] for it in classes] == [0, 1, 2] and sum(it["pixels"] for it in classes) == 15 * 30
+
+
+def test_a_legend_may_not_shuffle_the_codes_of_a_coordinate_that_counts_from_one():
+    def label(dimension, values):
+        scores = xarray.DataArray(LOGITS, {dimension: [1, 2, 3]}, [dimension, "y", "x"])
+        return seamline.label(scores, legend={"classes": [{"name": f"c{it}", "value": it} for it in values]}, **HOW)
+
+    with pytest.raises(seamline.BadInput, match="the legend has"):
+        label("class", [3, 1, 2])
+    indices = label("class", [1, 2, 3]).labels - 1
+    for dimension, values in ("class", [0, 1, 2]), ("class", [30, 10, 20]), ("band", [3, 1, 2]):
+        assert (label(dimension, values).labels == np.array(values)[indices]).all()

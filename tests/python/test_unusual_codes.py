@@ -31,3 +31,13 @@ def test_a_legend_may_not_shuffle_the_codes_of_a_coordinate_that_counts_from_one
     indices = label("class", [1, 2, 3]).labels - 1
     for dimension, values in ("class", [0, 1, 2]), ("class", [30, 10, 20]), ("band", [3, 1, 2]):
         assert (label(dimension, values).labels == np.array(values)[indices]).all()
+
+
+def test_a_guide_of_bytes_that_were_shifted_into_16_bits_keeps_its_alpha():
+    def label(opaque):
+        image = np.uint16(np.random.default_rng(1).integers(0, 255, (4, 20, 30)) << 8)
+        image[3], image[3, :5] = opaque, 0
+        guide = rasters.write(f"{opaque}.tif", image, photometric="RGB", alpha="YES")
+        return seamline.label(rasters.write("a.tif", LOGITS), guide=guide, **HOW).digest
+
+    assert label(65280) == label(65535)

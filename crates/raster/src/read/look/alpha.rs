@@ -9,6 +9,8 @@ use crate::rects;
 
 /// What GDAL stores in an alpha band where there is data.
 const OPAQUE: [f32; 3] = [255.0, 32767.0, 65535.0];
+/// What becomes of 255 when bytes are shifted into 16 bits.
+const WIDENED_OPAQUE: f32 = 65280.0;
 /// A stored value from which a class would take a share of the total that no rounding hides.
 const LIT_MIN: f32 = 32.0;
 /// No class has so high a whole number beside one that is certain.
@@ -121,8 +123,9 @@ impl Mask {
             return;
         }
         // Floats may be opaque at 1, and integers have any number of bits.
-        let is_opaque =
-            last == 1.0 || (last >= 127.0 && last.fract() == 0.0 && (u64::from(last as u32) + 1).is_power_of_two());
+        let is_opaque = last == 1.0
+            || last == WIDENED_OPAQUE
+            || (last >= 127.0 && last.fract() == 0.0 && (u64::from(last as u32) + 1).is_power_of_two());
         let is_rounding = |&it: &f32| if last == 1.0 { it.abs() < 0.01 } else { it == 0.0 || it == 1.0 };
         if last == 0.0 {
             self.clear += 1;

@@ -41,3 +41,13 @@ def test_a_guide_of_bytes_that_were_shifted_into_16_bits_keeps_its_alpha():
         return seamline.label(rasters.write("a.tif", LOGITS), guide=guide, **HOW).digest
 
     assert label(65280) == label(65535)
+
+
+def test_a_least_area_with_a_comma_for_thousands_is_refused():
+    scores = rasters.write("a.tif", LOGITS)
+    assert "no commas" in rasters.refusal("label", scores, "--scores", "logits", "--min-area", "2=1,500", "-o", "m.npy")
+    for areas in ("2=1,500", "2=1,500m2", "2=1,500,1=3"):
+        with pytest.raises(seamline.BadInput, match="no commas"):
+            seamline.label(scores, min_area=areas, **HOW)
+    sound = "100,2=1", "2=1, 100", "2=1px,100", {2: 1, None: 100}, "2=0,100"
+    assert len({seamline.label(scores, min_area=areas, **HOW).labels.tobytes() for areas in sound}) == 1

@@ -33,12 +33,15 @@ pub(super) fn by_class(text: &str, legend: &Legend, classes: usize) -> Result<Ve
             _ => false,
         };
         let rank = (name.is_some(), Reverse(members.len()), name.is_some_and(is_own));
-        let is_of_thousands = name.is_none() && !entries.is_empty() && amount.len() == 3 && amount.starts_with('0');
+        let may_continue = |&(.., before): &(_, _, u64)| amount.starts_with('0') || (1..1000).contains(&before);
+        let is_of_thousands =
+            entry.len() == 3 && entry.bytes().all(|it| it.is_ascii_digit()) && entries.last().is_some_and(may_continue);
         let contradicts = |(other, theirs, area): &(_, _, _)| {
             (*other, theirs) == (rank, &members) && (*area != pixels || name.is_none())
         };
         if is_of_thousands {
-            return Err(invalid(format!("has {amount:?} after a comma; write no commas in a number")));
+            let fix = "write no commas in a number, and put the area for all classes first";
+            return Err(invalid(format!("has {amount:?} after a comma; {fix}")));
         }
         if entries.iter().any(contradicts) {
             let fix = "give one, and write no commas in a number";

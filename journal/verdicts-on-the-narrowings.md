@@ -33,7 +33,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W12 | A strait converges in one tile, and stalls in several | **Mended** for that scene: [M12](bugs/M12-a-proof-that-tiles-cost.md). A bay that stalls at a far smaller gap is **open:** `test_a_bay_with_strong_edges_converges` |
 | W13 | More labels are wrong beside seams | **Mended** at the default settings: [J1](bugs/J1-a-trace-along-the-seams.md). That page leaves about 1.5 times as many errors there in tiles of 64, which is **open,** no test yet |
 | W14 | A graph's answers are poorer in small tiles, or across districts | **Not yet examined** |
-| W15 | A raster's bound holds only for its values as float32 | **Open,** no test yet. Reports now say how it was read, but the bound can still lie below a score of the file's doubles ([M59](bugs/M59-a-raster-is-read-as-float32.md)) |
+| W15 | A raster's bound holds only for its values as float32 | **Open:** `test_a_bound_holds_for_doubles_that_float32_cannot_tell_apart`. Reports now say how it was read, but the bound can still lie below a score of the file's doubles ([M59](bugs/M59-a-raster-is-read-as-float32.md)) |
 | W16 | The largest runs were never made | **Mended** for the size of the job: [260 gigapixels on 400 nodes](four-hundred-nodes.md), on 50 machines. **Open** for a checked record of faults on separate machines or on over 25 nodes, no test yet |
 | W17 | Stutters and crowds of nodes miss their targets | **No breach:** these are figures of speed. A live node that is taken for dead [costs time and no answer](a-crowd-of-nodes.md) |
 | W18 | The contract names flags and commands that were missing | **Mended:** [the flags](../docs/commands.md) exist, and so do [`polygons` and `areas`](vector-files-in-and-out.md). Polygons in another CRS are **not yet examined** |

@@ -15,3 +15,5 @@ It is refused: `its bands are ["water", ""] ... list the classes in the order of
 The same function misnames a Zarr whose bands were numbered from 0 and then cut: `assign_coords(band=[0, 1, 2]).isel(band=[1, 2])` of water, trees, town gives a map of water and trees. Both earlier programs gave it no names. This has no test.
 
 **Fixed.** A single `long_name` names none of several bands. The first try let it name no band at all, and the test of every door caught that. So `1 - p` alone, and the Zarr whose bands were numbered from 0, are **still open**.
+
+**Why the rest is hard.** Bands that were numbered from 0 and cut to 1, 2 have the same attributes and coordinates as the first two bands of a file. So has band 1 of one file joined to band 2 of another, and `1 - p` has those of `p * 1`. Only the values differ, and any values may be sound. The one rule that would end all three is that `long_name` names no class. It was not taken, since a file and its xarray would then give maps with different names, which the test of every door forbids. `test_the_complement_of_a_band_does_not_take_its_name` is expected to fail.

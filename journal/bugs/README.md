@@ -247,6 +247,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [An RGBA image lost its holes in rioxarray](I18-rgba-through-rioxarray.md)
 - [A lazy array was cast to the type that it claimed](I19-a-lazy-array-cast-to-its-claim.md)
 - [Where files of four byte classes overlapped, the earlier one won](I20-the-earlier-file-won-with-its-fourth-class.md)
+- [I301. `areas` counted the holes of a `.png` as a class](I301-the-holes-of-a-png.md)
+- [I302. A `class` coordinate of 1, 2, 3 took a legend with the values 3, 1, 2](I302-a-coordinate-that-counts-from-one.md)
+- [I303. A guide's alpha of 65,280 was refused](I303-an-alpha-of-65280.md)
 - [J1. Seams left a trace in the labels](J1-a-trace-along-the-seams.md)
 - [J2. A job whose tiles were all poison killed every node](J2-poison-in-every-tile.md)
 - [J3. A false `resumed`](J3-a-false-resumed.md)
@@ -312,6 +315,10 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [The nightly script published an old class under a new name](L12-a-class-that-was-replaced.md)
 - [`Job.fetch()` said `converged` beside a gap above the tolerance](L13-a-fetched-status.md)
 - [A single row with dozens of classes stalled](L14-a-row-that-stalled.md)
+- [L201. With one layer of truth, each map got another's](L201-one-layer-of-truth-for-several-maps.md)
+- [L202. A legend in other capitals swapped the classes of weights](L202-a-legend-in-capitals-swaps-the-classes.md)
+- [L203. Learning dropped the names of a network's bands](L203-learning-drops-the-names-of-the-bands.md)
+- [L204. No data counted in the patches](L204-patches-count-pixels-without-data.md)
 - [L205: Tiles sleep through their turns, so one crash fails `learn` or changes its weights](L205-tiles-sleep-through-their-turns.md)
 - [A reference point that named a group counted as a mistake](L207-a-reference-point-with-a-group.md)
 - [The nightly script gave the network the legend's biases](L212-the-nightly-network-has-the-legends-bias.md)
@@ -621,6 +628,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V12. Longitudes and latitudes were read as columns and rows](V12-degrees-as-pixels.md)
 - [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
+- [W34. A VRT that overruled a file's nodata value was misread](W34-a-vrt-that-overrules-nodata.md)
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
 - [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)
 - [X203: A window's map gave way to a small part of itself](X203-a-part-of-a-window.md)

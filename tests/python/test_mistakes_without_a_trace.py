@@ -66,3 +66,11 @@ def test_a_bound_holds_for_doubles_that_float32_cannot_tell_apart():
     doubles = np.full((2, 10, 10), 1e9) + np.arange(2)[:, None, None]
     with unless_refused:
         assert seamline.label(rasters.write("a.tif", doubles), **HOW).bound >= doubles[1].sum()
+
+
+@pytest.mark.known_bug("Q5")
+def test_a_files_mask_outlasts_a_change_of_type():
+    with rasterio.open(rasters.write("a.tif", np.int16(LOGITS)), "r+") as file:
+        file.write_mask(np.tile(np.arange(60) >= 10, (60, 1)))
+    with unless_refused:
+        assert (seamline.label(rioxarray.open_rasterio("a.tif").astype("f4"), **HOW).labels == 255).sum() == 600

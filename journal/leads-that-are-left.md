@@ -30,7 +30,8 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - `fetch --state` may call a result lost when one read takes over 12 s.
 - `verdicts::review` clears a final verdict. If the input or the engine is gone, a fetch may then be unavailable for ever, and never refused.
 - Watchers that wait for a turn keep their deadline of 12 s.
-- The second fix of D7 has only a unit test. The simulator's seeds 420001502, 16620006610 and 8007155237 were not run again, nor were the check's 233279, 317499 and 300872.
+- The second fix of D7 has only a unit test. The check's seeds 233279, 317499 and 300872 were not run again.
+- The simulator's seeds 420001502, 16620006610 and 8007155237 pass at 34e2d569. Nobody has checked that they still take the course on which they failed.
 - A submission with `share` whose token is revoked between its two steps may get 401, though its job exists.
 - A node looks whose files a model has only after it has opened them, so an error can describe another user's map.
 - A revoked operator's detached job loses its right to replace a map.

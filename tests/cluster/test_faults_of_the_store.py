@@ -196,7 +196,6 @@ def test_an_earlier_jobs_result_reaches_a_store_that_is_added(bucket, up):
     assert wait(lambda: keys(bucket, "results"), 5)
 
 
-@pytest.mark.known_bug("K8")
 def test_forgetting_frees_a_full_store(bucket, up):
     cluster = up(1, "--store", STORE)
     job = finish(cluster, "n1", "old")

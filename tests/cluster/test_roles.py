@@ -64,3 +64,9 @@ def test_a_worker_without_seeds_is_refused(tmp_path):
     rig.succeed("credentials", tmp_path / "keys")
     ran = jobs.run("node", "--worker", "--data", tmp_path / "data", "--credentials", tmp_path / "keys")
     assert ran.returncode == 2 and "a worker needs --join" in ran.stderr
+
+
+def test_workers_do_not_count_among_the_machines_that_a_drain_needs(up):
+    cluster = up(3, "--workers", 1)
+    response, body = cluster.call(cluster.nodes()["n1"]["address"], "POST", "node/drain")
+    assert response.status == 409 and b"2 machines would be up" in body

@@ -1,12 +1,14 @@
 //! The [arbiter](seamline_protocol::Attestation) in the cluster's store.
 
 use std::io;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use seamline_protocol::{ArbiterStep, Attestation, Attested, ClusterIdentity, Ruling, STORE_ID};
 use seamline_store::StateFolder;
+
+use crate::reserve::Reserve;
 
 /// Only a rival leader, or a late request of this one's, makes a write fail. Each does so once.
 const TRIES_MAX: usize = 8;
@@ -19,6 +21,7 @@ type Object = (Bytes, String);
 /// Its calls block.
 pub(crate) struct Arbiter {
     folder: StateFolder,
+    pub reserve: Arc<Reserve>,
     /// See [`Attested::owner`].
     owner: String,
     /// What this node last wrote, and under which name. It saves the next write a read.
@@ -35,15 +38,27 @@ fn damaged(name: &str) -> io::Error {
     io::Error::other(format!("its {name} is damaged; delete that"))
 }
 
+/// Says why a cluster could not be given this store.
+pub fn check_store(store: &str) -> Result<(), String> {
+    let arbiter = Arbiter::new(store, String::new());
+    arbiter.check_conditions().and_then(|()| arbiter.folder.list(FOLDER)).map(drop).map_err(|it| arbiter.explain(&it))
+}
+
 impl Arbiter {
     pub fn new(store: &str, owner: String) -> Arbiter {
-        Arbiter { folder: StateFolder::under(store), owner, written: Mutex::default(), heeds_conditions: false.into() }
+        Arbiter {
+            folder: StateFolder::under(store),
+            reserve: Reserve::of(store),
+            owner,
+            written: Mutex::default(),
+            heeds_conditions: false.into(),
+        }
     }
 
     /// Carries out an attestation. The error is for people.
     pub fn attest(&self, mut attestation: Attestation) -> Result<Ruling, String> {
         attestation.set_owner(self.owner.clone());
-        self.check_conditions().and_then(|()| self.take_steps(&attestation)).map_err(|error| self.explain(&error))
+        self.take_steps(&attestation).map_err(|error| self.explain(&error))
     }
 
     /// The content of this cluster's arbiter.
@@ -111,9 +126,11 @@ impl Arbiter {
                 ArbiterStep::Answer(ruling) => return Ok(ruling),
                 ArbiterStep::Damaged => return Err(damaged(&name)),
                 ArbiterStep::Write(content, ruling) => {
+                    self.reserve.spend(|| self.check_conditions())?;
                     // It may have been deleted meanwhile, which is an error for the condition.
                     *self.written.lock().unwrap() = None;
-                    if let Some(tag) = self.folder.put_if(&name, content.clone(), tag.as_deref())? {
+                    let write = || self.folder.put_if(&name, content.clone(), tag.as_deref());
+                    if let Some(tag) = self.reserve.spend(write)? {
                         *self.written.lock().unwrap() = Some((name, (content, tag)));
                         return Ok(ruling);
                     }

@@ -43,6 +43,7 @@ mod quarantine;
 mod quota;
 mod recent_log;
 mod release;
+mod reserve;
 mod sample;
 mod service;
 mod storage;
@@ -52,6 +53,7 @@ mod tiles;
 pub mod trust;
 mod unlogged;
 
+pub use arbiter::check_store;
 pub use client::{Alone, Client, Interrupt, Order, serve_quarantine};
 pub use config::{ClusterFile, Member, NodeConfig};
 pub use disk::{check_format, create_private_folder, has_handed_over};

@@ -264,7 +264,14 @@ impl Surroundings for Cluster {
 
     fn attest(&mut self, number: u64, attestation: Attestation, driver: Driver) {
         let Some(arbiter) = self.etcd.arbiter.clone() else { return };
-        self.runtime.spawn_blocking(move || driver.input(Input::Ruling(number, arbiter.attest(attestation))));
+        self.runtime.spawn_blocking(move || {
+            let (backup_bytes, outcome) = (attestation.backup_bytes, arbiter.attest(attestation));
+            let leads = matches!(outcome, Ok(seamline_protocol::Ruling::Accepted(_)));
+            driver.input(Input::Ruling(number, outcome));
+            if leads {
+                arbiter.reserve.refill(backup_bytes);
+            }
+        });
     }
 
     fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {

@@ -42,6 +42,9 @@ tokio::task_local! {
     /// whose parts can be given no condition.
     pub static AS_DELETION: ();
 
+    /// Has the task's writes fail with [`NoRoom`], where they would wait for room.
+    pub static UNLESS_FULL: ();
+
     /// Takes the body of the task's last answer, of which `object_store` tells too little.
     pub static ANSWER: Arc<Mutex<Vec<u8>>>;
 }
@@ -55,6 +58,14 @@ pub fn retries() -> RetryConfig {
 #[derive(Debug, thiserror::Error)]
 #[error("the server refuses a range of bytes with {0}")]
 pub struct RangeRefused(StatusCode);
+
+/// The store has refused a write, since its disk or the bucket's quota is used up.
+#[derive(Debug, thiserror::Error)]
+#[error("it is full")]
+pub struct NoRoom;
+
+/// What Ceph and MinIO call that. Others only give the status 507.
+const QUOTA_CODES: [&str; 2] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded"];
 
 /// The code in the `<Error>` that a store has answered with.
 #[derive(Clone)]
@@ -204,6 +215,11 @@ impl Connector {
             answer = self.exchange(request.clone()).await?;
         }
         let code = answer.extensions_mut().remove::<ErrorCode>();
+        let is_full = answer.status() == StatusCode::INSUFFICIENT_STORAGE
+            || code.as_ref().is_some_and(|code| QUOTA_CODES.contains(&&*code.0));
+        if is_full && UNLESS_FULL.try_with(|()| ()).is_ok() {
+            return Err(HttpError::new(HttpErrorKind::Unknown, NoRoom));
+        }
         let may_be_renewed =
             matches!(self.keys.get(), Some(Keys::AwsProfile(_))) && *self.contact.lock().unwrap() == Contact::Served;
         let has_token = request.headers().contains_key("x-amz-security-token");

@@ -78,7 +78,7 @@ impl Client {
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
     pub async fn apply(&self, urls: &[String], op: &EtcdOp) -> Result<EtcdReply, CallError> {
         let mut failure = CallError::NotSent("any address".into());
-        let limit = if matches!(op, EtcdOp::ReadIf { .. }) { PAGE_LIMIT } else { CALL_LIMIT };
+        let limit = if matches!(op, EtcdOp::ReadIf { .. }) { PAGE_LIMIT } else { CALL_LIMIT + op.transfer_time() };
         let first = self.current_member.load(Relaxed);
         for turn in first..first + urls.len() {
             let member = self.member(&urls[turn % urls.len()]);

@@ -66,13 +66,14 @@ pub(super) async fn drain(
     Query(Wanted { wait }): Query<Wanted>,
 ) -> Result<Json<Drained>, Error> {
     let (config, membership) = (&host.config, host.driver.membership().await);
-    let staying = membership.members.iter().filter(|member| member.up && !member.is_leaving);
+    let staying =
+        membership.members.iter().filter(|member| member.up && !member.is_leaving && member.profile.role.is_core());
     let others = staying.filter(|member| *member.profile.address != config.address);
     let machines: BTreeSet<&str> = others.map(|member| member.profile.machine.as_str()).collect();
     let needed = VOTERS_LEFT_MIN.max(config.replicas as usize);
     if machines.len() < needed {
         return Err(Error::Stopped(format!(
-            "{} cannot be drained: without it {} machines would be up, and {needed} are needed; add one first",
+            "{} cannot be drained: without it {} machines would be up, workers aside, and {needed} are needed; add one first",
             config.name,
             machines.len()
         )));

@@ -101,6 +101,8 @@ pub struct Attestation {
     pub(crate) attested: Attested,
     pub(crate) terms: Terms,
     pub(crate) is_recovering: bool,
+    /// About what a new backup would take.
+    pub backup_bytes: usize,
 }
 
 /// The arbiter's answer.
@@ -190,7 +192,7 @@ mod tests {
             is_partial: false,
         }];
         let attested = Attested { cluster: cluster.clone(), watermark, backups, store: Some(7), owner: None };
-        Attestation { attested, terms, is_recovering: true }
+        Attestation { attested, terms, is_recovering: true, backup_bytes: 0 }
     }
 
     #[test]

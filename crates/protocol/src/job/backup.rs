@@ -43,9 +43,12 @@ pub struct Chunk {
     pub users: Option<Users>,
 }
 
+/// The folder of the store that has all chunks.
+pub const BACKUPS: &str = "backups";
+
 /// Where a cluster's chunks are. Clusters may share a store.
 pub fn backups_folder(cluster: &ClusterIdentity) -> String {
-    format!("backups/{:016x}", cluster.origin)
+    format!("{BACKUPS}/{:016x}", cluster.origin)
 }
 
 impl BackupName {

@@ -179,6 +179,8 @@ pub enum StoreReply {
     Missing,
     /// What was listed.
     Names(Vec<String>),
+    /// There is no room for the write.
+    Full,
 }
 
 /// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.
@@ -211,6 +213,16 @@ pub enum EtcdOp {
         /// Prefixes whose keys are removed.
         delete: Vec<String>,
     },
+}
+
+impl EtcdOp {
+    /// How much longer than a small one it may take to reach etcd over a thin link.
+    pub fn transfer_time(&self) -> std::time::Duration {
+        const SLOWEST_BYTES_PER_SECOND: usize = 8 << 10;
+        let EtcdOp::Swap { put, .. } = self else { return Default::default() };
+        let bytes: usize = put.iter().map(|(key, value)| key.len() + value.len()).sum();
+        std::time::Duration::from_secs((bytes / SLOWEST_BYTES_PER_SECOND) as u64)
+    }
 }
 
 /// What a [`EtcdOp`] gave.

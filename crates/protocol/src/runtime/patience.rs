@@ -84,3 +84,31 @@ impl Patience {
         }
     }
 }
+
+/// How long the arbiter has lately taken to answer this node. An answer counts even if its leader has given up by then.
+#[derive(Default)]
+pub struct ArbiterPace {
+    /// When each of the latest requests was sent.
+    sent: BTreeMap<u64, Duration>,
+    last: Duration,
+}
+
+impl ArbiterPace {
+    const REQUESTS_MAX: usize = 64;
+
+    pub fn note_request(&mut self, now: Duration, id: u64) {
+        self.sent.insert(id, now);
+        if self.sent.len() > Self::REQUESTS_MAX {
+            self.sent.pop_first();
+        }
+    }
+
+    pub fn note_answer(&mut self, now: Duration, id: u64) {
+        self.last = self.sent.remove(&id).map_or(self.last, |sent| now - sent);
+    }
+
+    /// The time that a request is given. It may take the store several exchanges where the last took one.
+    pub fn patience(&self, config: &Config) -> Duration {
+        (3 * self.last).clamp(config.failure_timeout, 16 * config.failure_timeout)
+    }
+}

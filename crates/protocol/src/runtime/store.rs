@@ -15,9 +15,10 @@ use crate::api::Config;
 use crate::job::attestation::{Attested, STORE_ID as ID, id_in, other_store};
 use crate::job::plan::Plan;
 use crate::runtime::driver::{Output, StoreOp, StoreReply};
-use crate::runtime::patience::{Allowance, Patience};
+use crate::runtime::patience::{Allowance, ArbiterPace, Patience};
 
 const ARBITERS: &str = "arbiters";
+const FULL: &str = "it is full; forget some jobs, or give it more room";
 const ID_DIGITS: usize = 16;
 const LATER_FORMAT: &[u8] = b" format ";
 
@@ -32,11 +33,12 @@ enum Purpose {
     Write(u64),
     /// The read with this number has found nothing, and the id is read to see whether that is so.
     ConfirmAbsence(u64),
-    /// The steps of a probe. The middle three are for a missing id. The last tries to write it again, which must be refused.
+    /// The steps of a probe. After a missing id come the next three. The last tries to write it again, which must be refused.
     ReadId,
     ListArbiters,
     ReadArbiter,
     CreateId,
+    TestListing(u64),
     TestConditions(u64),
     GivenUp,
 }
@@ -64,7 +66,10 @@ pub struct Store {
     /// Since when all reads, or all writes, have failed, and the last error.
     read_failure: Option<(Duration, String)>,
     write_failure: Option<(Duration, String)>,
+    /// When a write last failed that was no part of a probe.
+    write_failed_at: Option<Duration>,
     patience: Patience,
+    pub arbiter_pace: ArbiterPace,
     /// `None` while a probe is under way.
     next_probe: Option<Duration>,
 }
@@ -161,7 +166,9 @@ impl Store {
             self.last_number += 1;
             let allowance = match purpose {
                 // They are few, and a node does not start before its probe has ended.
-                Purpose::ListArbiters => self.patience.allow(config, now, &StoreOp::Get(ARBITERS.into(), None)),
+                Purpose::ListArbiters | Purpose::TestListing(_) => {
+                    self.patience.allow(config, now, &StoreOp::Get(ARBITERS.into(), None))
+                }
                 _ => self.patience.allow(config, now, &op),
             };
             self.out.insert(self.last_number, Request { purpose, allowance });
@@ -195,6 +202,13 @@ impl Store {
         };
         match (purpose, reply) {
             (Purpose::GivenUp, _) => {}
+            (_, StoreReply::Full) => {
+                // The cluster's own store has passed this test before, and can still be read.
+                if self.expected.is_some_and(|id| purpose == Purpose::TestConditions(id)) {
+                    (self.id, self.read_failure) = (self.expected, None);
+                }
+                self.fail(config, now, purpose, FULL.into());
+            }
             (Purpose::Read(asker), StoreReply::Missing) if self.first_tries.contains_key(&asker) => {
                 self.reads.push_front((Purpose::ConfirmAbsence(asker), StoreOp::Get(ID.into(), None)));
             }
@@ -232,8 +246,9 @@ impl Store {
                 None => self.fail(config, now, purpose, "it has lost its id, and the copy is damaged".into()),
             },
             (Purpose::ReadId, _) if found.is_some() && found == known.or(found) => {
-                self.writes.extend(found.map(|id| (Purpose::TestConditions(id), create(id))));
+                self.writes.extend(found.map(|id| (Purpose::TestListing(id), StoreOp::List(ARBITERS.into()))));
             }
+            (Purpose::TestListing(id), _) => self.writes.push_back((Purpose::TestConditions(id), create(id))),
             (Purpose::ReadId, StoreReply::Data(text))
                 if text.get(ID_DIGITS..).is_some_and(|it| it.starts_with(LATER_FORMAT)) =>
             {
@@ -249,7 +264,10 @@ impl Store {
             }
             (Purpose::CreateId, _) => self.writes.push_front((Purpose::ReadId, StoreOp::Get(ID.into(), None))),
             (Purpose::TestConditions(id), StoreReply::Exists) => {
-                (self.id, self.read_failure, self.write_failure) = (Some(id), None, None);
+                (self.id, self.read_failure) = (Some(id), None);
+                // A store may look at the condition first, and only then for room.
+                self.write_failure
+                    .take_if(|_| self.write_failed_at.is_none_or(|at| now > at + 2 * config.failure_timeout));
                 self.next_probe = Some(now + config.failure_timeout);
             }
             (Purpose::TestConditions(_), _) => outputs.push_front(Output::UnfitStore(format!(
@@ -261,10 +279,13 @@ impl Store {
     }
 
     fn fail(&mut self, config: &Config, now: Duration, purpose: Purpose, error: String) {
+        if let Purpose::Write(_) = purpose {
+            self.write_failed_at = Some(now);
+        }
         let failure = match purpose {
             Purpose::GivenUp => return,
             Purpose::Read(_) | Purpose::ConfirmAbsence(_) | Purpose::ReadId => &mut self.read_failure,
-            Purpose::ListArbiters | Purpose::ReadArbiter => &mut self.read_failure,
+            Purpose::ListArbiters | Purpose::ReadArbiter | Purpose::TestListing(_) => &mut self.read_failure,
             Purpose::Write(_) | Purpose::CreateId | Purpose::TestConditions(_) => &mut self.write_failure,
         };
         *failure = Some((failure.as_ref().map_or(now, |(since, _)| *since), error.clone()));

@@ -28,9 +28,7 @@ fn every_busy_job_advances_and_any_can_be_cancelled() -> Result<(), Violation> {
     Ok(())
 }
 
-// known_bug("D9")
 #[test]
-#[should_panic(expected = "it has cost the leader its office")]
 fn a_large_submission_over_a_thin_link_costs_only_time() {
     let mut large = job("toy", Toy::in_a_row(1, 2), MILLI);
     large.submission.spec = vec![0; 330_000].into();
@@ -42,4 +40,6 @@ fn a_large_submission_over_a_thin_link_costs_only_time() {
         world.run_for(1).unwrap();
         assert!(world.cluster.hosts[leader].leads(), "it has cost the leader its office");
     }
+    world.run_for(10).unwrap();
+    assert!(world.known[0].ending.is_some(), "the job has not ended");
 }

@@ -19,7 +19,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use super::store::{Use, connect, root_cause};
 use super::turns::Turns;
 use super::{Fetched, ListedFile, Stamp};
-use crate::transport::RangeRefused;
+use crate::transport::{NoRoom, RangeRefused};
 use crate::wire::{PULSE, cause_of_type};
 
 /// The requests that one call has under way at a time.
@@ -263,6 +263,7 @@ fn explain(error: object_store::Error) -> io::Error {
         NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),
         NotSupported { .. } => io::Error::new(ErrorKind::Unsupported, text),
         _ if cause_of_type::<RangeRefused>(&error).is_some() => io::Error::new(ErrorKind::Unsupported, text),
+        _ if cause_of_type::<NoRoom>(&error).is_some() => io::Error::new(ErrorKind::StorageFull, NoRoom),
         PermissionDenied { .. } | Unauthenticated { .. } => {
             let fix = "check the keys (for S3, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY) and what they allow";
             io::Error::new(ErrorKind::PermissionDenied, format!("{text}; {fix}"))

@@ -12,6 +12,7 @@ use super::bucket::{conditionally, head, new_tag, tagged, unless_gone};
 use super::remote::Remote;
 use super::stamp::modified;
 use super::store::Use;
+use crate::transport::UNLESS_FULL;
 
 /// The folder has a name of its own, so that the same bucket may hold inputs and maps.
 const FOLDER: &str = "seamline-state";
@@ -19,6 +20,7 @@ const FOLDER: &str = "seamline-state";
 /// A node's own way to that folder. It is the operator's choice, so no [fence](seamline_io::access::Fence) applies.
 ///
 /// Names are paths from the folder. Every call blocks, and repeats its request for a while if the store is busy.
+/// A write to a full store fails at once, with [`ErrorKind::StorageFull`].
 #[derive(Clone, Debug)]
 pub struct StateFolder(String);
 
@@ -66,13 +68,14 @@ impl StateFolder {
 
     /// Writes an object of these pieces, in place of any other.
     pub fn put(&self, name: &str, pieces: Vec<Bytes>) -> io::Result<()> {
-        self.remote(name)?.run(|it| async move { it.store.put(&it.key, PutPayload::from_iter(pieces)).await.map(drop) })
+        let put = |it: Remote| async move { it.store.put(&it.key, PutPayload::from_iter(pieces)).await.map(drop) };
+        self.remote(name)?.run(|it| UNLESS_FULL.scope((), put(it)))
     }
 
     /// Writes an object on a condition, as [`Bucket::put`](super::Bucket::put) does.
     pub fn put_if(&self, name: &str, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
         let put = |it: Remote| async move { it.store.put(&it.key, content.into()).await };
-        Ok(conditionally(&self.remote(name)?, expected, put)?.map(new_tag))
+        Ok(conditionally(&self.remote(name)?, expected, |it| UNLESS_FULL.scope((), put(it)))?.map(new_tag))
     }
 
     /// All objects under a folder, each with the time since 1970 at which it was written, by the store's clock.

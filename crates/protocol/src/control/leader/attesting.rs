@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::backups::{BackupReader, BackupWriter};
 use super::commit::{Changes, Committer, Snapshot};
 use super::jobs::Jobs;
+use super::scrubbing::Scrubber;
 use crate::api::{Refusal, Version};
 use crate::control::leadership::Leadership;
 use crate::job::attestation::{Attestation, Attested, Ruling};
@@ -16,16 +17,19 @@ use crate::runtime::store::StoreOutcome;
 
 /// Keeps the arbiter at the watermark that etcd has, with one request at a time. Without a store it does nothing.
 ///
-/// An accepted request is also a lease, for one failure timeout from when it was sent. Without a lease a leader confirms
-/// nothing, not even that nothing has changed, and a recovery outwaits the old side's.
+/// An accepted request is also a lease, for one failure timeout from when it was sent. A recovery outwaits the old
+/// side's. Without a lease, a leader confirms a transaction only by a request that was sent after it, even if it changed nothing.
 #[derive(Default)]
 pub struct Attester {
     /// What etcd has committed, once that is known.
     due: Option<(Leadership, Terms)>,
     writer: BackupWriter,
+    scrubber: Scrubber,
     /// The request that is out, with its watermark, and when the last was sent, by the node's clock and by the driver's.
     op: Option<(u64, Watermark)>,
     sent: (Duration, Duration),
+    /// Whether that was after the last transaction.
+    is_request_fresh: bool,
     /// When the last accepted request was sent.
     leased: (Duration, Duration),
     /// When the first was accepted, and what earlier identities had left in the arbiter.
@@ -57,7 +61,7 @@ impl Attester {
     pub fn note_commit(&mut self, cx: &mut Context, committer: &Committer, jobs: &Jobs, changes: &Changes) {
         let (Some((due, _)), leadership) = (&self.due, &committer.leadership) else { return };
         if due.watermark != leadership.watermark {
-            if self.writer.is_overgrown() {
+            if self.writer.is_overgrown() || self.needs_new_backup() {
                 let deltas = jobs.iter().map(|(_, job)| job.committed.since(&Version::default()));
                 let folder = backups_folder(&leadership.cluster);
                 self.writer = BackupWriter::new(folder, backup_name(leadership), deltas, &jobs.users);
@@ -72,6 +76,7 @@ impl Attester {
     fn attest(&mut self, cx: &mut Context, leadership: &Leadership, terms: &Terms) {
         self.due = Some((leadership.clone(), terms.clone()));
         self.behind_since.get_or_insert(cx.now);
+        self.is_request_fresh = false;
         self.writer.put_chunks(cx);
         if self.op.is_none() {
             self.send(cx);
@@ -82,6 +87,11 @@ impl Attester {
         cx.since(self.leased.0).max(cx.wall.saturating_sub(self.leased.1)) < cx.config.failure_timeout
     }
 
+    /// Whether the backup is damaged. The arbiter takes another only with a new watermark.
+    pub fn needs_new_backup(&self) -> bool {
+        self.scrubber.has_found_damage
+    }
+
     /// Whether something that etcd has committed may not be confirmed yet.
     pub fn is_behind(&self) -> bool {
         self.behind_since.is_some()
@@ -89,7 +99,7 @@ impl Attester {
 
     /// Whether that has lasted so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        self.behind_since.is_some_and(|since| cx.since(since) > 2 * cx.config.failure_timeout)
+        self.behind_since.is_some_and(|since| cx.since(since) > 2 * cx.store.arbiter_pace.patience(&cx.config))
     }
 
     /// The first step of a recovery: drafts all that earlier identities have confirmed. It fails until that is done.
@@ -112,18 +122,28 @@ impl Attester {
         let (cluster, watermark) = (leadership.cluster.clone(), leadership.watermark);
         let Some(backup) = self.writer.backup(watermark.serial, leadership.recovering) else { return };
         let attested = Attested { cluster, watermark, backups: vec![backup], store: cx.store.id, owner: None };
-        let attestation = Attestation { attested, terms: terms.clone(), is_recovering: leadership.recovering };
+        let attestation = Attestation {
+            attested,
+            terms: terms.clone(),
+            is_recovering: leadership.recovering,
+            backup_bytes: self.writer.bytes,
+        };
         let id = cx.new_id();
         cx.outputs.push_back(Output::Attest(id, attestation));
+        cx.store.arbiter_pace.note_request(cx.now, id);
+        self.is_request_fresh = true;
         (self.op, self.sent) = (Some((id, watermark)), (cx.now, cx.wall));
     }
 
     /// Repeats a request that failed. An idle leader repeats its last too, which renews its lease.
     pub fn tick(&mut self, cx: &mut Context) {
         self.writer.put_chunks(cx);
+        self.scrubber.tick(cx);
         let pause = match self.op {
-            Some(_) => cx.config.failure_timeout,
+            Some(_) => cx.store.arbiter_pace.patience(&cx.config),
             None if self.is_behind() || self.error.is_some() => cx.config.heartbeat / 2,
+            // The next transaction asks, and would only have to wait for this request.
+            None if !self.has_lease(cx) => return,
             None => cx.config.failure_timeout / 2,
         };
         if cx.since(self.sent.0) >= pause {
@@ -143,11 +163,12 @@ impl Attester {
             Ruling::Refused(evidence) => return Some(evidence),
         };
         (self.leased, self.oldest_backup) = (self.sent, backups.first().map(|backup| backup.name));
-        backups.pop();
+        backups.pop().inspect(|own| self.scrubber.follow(backups_folder(&cluster), own));
         // An arbiter that was missing may have been put back.
         self.inherited.take_if(|(_, reader)| !reader.has_whole && backups.iter().any(|backup| !backup.is_partial));
         self.inherited.get_or_insert_with(|| (cx.now, BackupReader::new(backups_folder(&cluster), backups)));
-        if self.due.as_ref().is_some_and(|(due, _)| due.watermark == watermark) && self.has_lease(cx) {
+        let is_timely = self.is_request_fresh || self.has_lease(cx);
+        if self.due.as_ref().is_some_and(|(due, _)| due.watermark == watermark) && is_timely {
             self.behind_since = None;
         } else {
             self.send(cx);
@@ -158,6 +179,7 @@ impl Attester {
     /// Takes the outcome of an operation on the store, if it was one of ours.
     pub fn store_done(&mut self, cx: &mut Context, op: u64, outcome: &StoreOutcome) {
         self.inherited.iter_mut().for_each(|(_, reader)| reader.store_done(cx, op, outcome));
+        self.scrubber.store_done(cx, op, outcome);
         if self.writer.store_done(cx, op, outcome) && self.is_behind() && self.op.is_none() {
             self.error = outcome.as_ref().err().cloned();
             if outcome.is_ok() {

@@ -36,6 +36,8 @@ pub struct BackupWriter {
     closed: Vec<ChunkRef>,
     open: Chunk,
     open_bytes: usize,
+    /// The size of all that it has.
+    pub bytes: usize,
     /// How many more bytes it may take before a new snapshot is better.
     room: usize,
     /// The place and the hash of each chunk that is being put, by request.
@@ -66,6 +68,7 @@ impl BackupWriter {
         }
         self.close_at(CHUNK_BYTES_MIN);
         self.room = self.room.saturating_sub(total);
+        self.bytes += total;
         total
     }
 

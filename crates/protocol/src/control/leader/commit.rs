@@ -100,6 +100,8 @@ pub struct Committer {
     op: Option<u64>,
     sent: Duration,
     step_began: Duration,
+    /// The further time that its size calls for, until it has been answered.
+    transfer_time: Duration,
     /// When the last transaction that writes began, by the node's clock and by the driver's.
     began: (Duration, Duration),
     pub error: Option<String>,
@@ -118,6 +120,7 @@ impl Committer {
             op: None,
             sent: cx.now,
             step_began: cx.now,
+            transfer_time: Duration::ZERO,
             began: (cx.now, cx.wall),
             error: None,
         }
@@ -139,7 +142,8 @@ impl Committer {
 
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        self.step.is_some() && !cx.config.is_alone() && cx.since(self.step_began) > 2 * cx.config.failure_timeout
+        let patience = 2 * cx.config.failure_timeout + self.transfer_time;
+        self.step.is_some() && !cx.config.is_alone() && cx.since(self.step_began) > patience
     }
 
     /// Whether etcd has all that the leadership says, such as the end of a recovery.
@@ -249,13 +253,15 @@ impl Committer {
                 swap(put, delete)
             }
         };
+        self.transfer_time = op.transfer_time();
         self.op = Some(cx.etcd(op));
         self.sent = cx.now;
     }
 
     /// Repeats a step that failed or was never answered.
     pub fn tick(&mut self, cx: &mut Context) {
-        let patience = if self.op.is_some() { cx.config.failure_timeout } else { cx.config.heartbeat / 2 };
+        let patience =
+            if self.op.is_some() { cx.config.failure_timeout + self.transfer_time } else { cx.config.heartbeat / 2 };
         if cx.since(self.sent) >= patience {
             self.send(cx);
         }
@@ -263,6 +269,7 @@ impl Committer {
 
     pub fn etcd_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<EtcdReply, String>) -> Option<Event> {
         self.op.take_if(|op| *op == id)?;
+        self.transfer_time = Duration::ZERO;
         self.error = outcome.as_ref().err().cloned();
         let transaction = match (outcome.as_ref().ok()?, self.step.take()?) {
             (EtcdReply::Swapped(true), Step::Proof) => return Some(Event::Committed(Changes::default())),

@@ -59,6 +59,6 @@ Seven runs of 200864b0 on new seeds recorded 85 minutes, 7,591 jobs and 102 faul
 **The refused share.** A node was cut off from the leader just as a job was shared. It went on answering the friend with 403, where it should say 503 and let the client ask another. A test repeats that ten times in ten.
 
 **The late reason.** With etcd full, a job that was publishing stood still from second 502. The leader stepped down only at 542, and clients had their reason at 546. Meanwhile requests for its status timed out, and its stream said only `waiting` and 1%.
-Our guess is that a publication's reason comes only from the leader, which was alive but could confirm nothing. We looked at one of the two jobs, and have no test of it.
+Our guess is that a publication's reason comes only from the leader, which was alive but could confirm nothing. We looked at one of the two jobs. A later test, `test_a_job_that_is_publishing_says_in_time_that_etcd_is_full`, fills etcd under a publishing job, and every node gives the reason within 30 s. So that guess was wrong, and the late reason has not been repeated.
 
 Recoveries beside a quorum ran only with a store. Without one they meet a known limit, as seed 68365 did.

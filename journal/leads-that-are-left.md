@@ -38,11 +38,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Clusters with a store
 
-- Keys that may not list are accepted. After a change of leader, a job then waits for "lost copies".
-- A store that takes 4.5 s for every answer stops the cluster.
-- `cluster up --store` with a missing bucket had not ended after 70 s.
-- A running leader does not check its backup's chunks.
-- `drain` counts workers as machines, so with three core nodes it waits and does not refuse.
 - Not tried: your own etcd with a store, learning across a recovery, keys that expire, Azure, Google, and backups of many megabytes.
 
 ## What the last record did not check

@@ -23,7 +23,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W2 | Both sides confirm after a recovery beside a living quorum | **Mended** with `--store`: `test_a_quorum_that_is_cut_off_confirms_nothing_once_the_others_are_recovered`. **No fix possible** without one, since [no message passes](#w2-two-sides-of-a-recovery) |
 | W3 | Once most voters have stopped, all must return with their disks | **Mended** for one empty disk of four or five: `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator`. For [the rest](#w3-waiting-for-every-voter), **no fix possible** without a store, and **mended** with one: `test_a_power_cut_that_empties_two_disks_of_three_needs_no_operator` |
 | W4 | A recovery gives up what only the missing machines knew | **Mended** with `--store`: `test_a_recovered_side_starts_with_all_that_the_other_has_confirmed`. **No fix possible** without one: a commit that no survivor has cannot be told from none ([Q21](bugs/Q21-a-survivor-that-could-not-be-read.md)) |
-| W5 | A recovery lacks an upload that only the missing machines had | **Mended** with `--store`, which has the upload before the job is confirmed ([K2](bugs/K2-R1-an-upload-confirmed-before-it-was-stored.md)). Without one, **no fix possible** while every copy is away. Whether the job goes on once a copy returns is **not yet examined** |
+| W5 | A recovery lacks an upload that only the missing machines had | **Mended** with `--store`, which has the upload before the job is confirmed ([K2](bugs/K2-R1-an-upload-confirmed-before-it-was-stored.md)). Without one, **no fix possible** while every copy is away. The job pauses, and goes on once a copy returns: `test_a_job_waits_for_an_upload_that_only_the_missing_machines_have` |
 | W6 | A recovery during an upgrade fails a finished job | **Mended:** [A120](bugs/A120-a-recovery-during-an-upgrade.md), [Q23](bugs/Q23-a-stranded-job-was-archived.md). The job pauses until a machine that saw its end is back |
 | W7 | An upgrade strands unfinished jobs, and old results give no confidence | **Open,** no test yet. [Such jobs still fail or pause](../docs/upgrading.md), though their saved rounds can be fetched |
 | W8 | A job fills the disks during an outage, and stays paused | **Mended** for its own copies: [A62](bugs/A62-a-pause-for-disk-that-outlasts-a-partition.md). **Open** for piled-up results and spare uploads: `results_are_spread_again_when_a_node_is_back`, `spare_copies_of_an_upload_go_when_nodes_are_back` |

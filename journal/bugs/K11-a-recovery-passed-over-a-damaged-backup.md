@@ -10,4 +10,4 @@
 
 **Test.** `test_a_recovery_passes_over_a_damaged_backup_only_when_told_to` in `tests/cluster/test_faults_of_the_store.py`.
 
-**Cost.** Two new stored fields. Such a recovery waits for its operator, and so does one that gives a cluster its first store. A running leader still does not read its chunks, so damage lasts until its next snapshot.
+**Cost.** Two new stored fields. Such a recovery waits for its operator, and so does one that gives a cluster its first store. Later fixes have [automatic recoveries wait too](an-automatic-recovery-passed-over-a-damaged-backup.md), and [the leader read its chunks](damage-to-the-backup-lasted.md).

@@ -10,7 +10,7 @@ import users
 from bucket import error
 from test_faults_of_the_store import STORE, await_refusal, keys
 from test_recovering_with_a_store import lose_every_disk, named_chunk
-from vouching import Plain, all_serve, call, finish
+from vouching import Plain, all_serve, finish
 
 
 def fill(bucket, room):
@@ -77,16 +77,20 @@ def test_a_node_whose_keys_may_not_list_takes_no_job(bucket, folders):
     await_refusal(cluster, "n1", "AccessDenied")
 
 
-def test_a_finished_job_that_has_lost_a_pack_can_be_fetched(bucket, up, work):
+@pytest.mark.parametrize("lost", ["results", "packs"])
+def test_a_fetch_of_an_earlier_round_gets_an_answer_after_the_store_has_lost_its_objects(bucket, up, work, lost):
     cluster = up(1, "--store", STORE)
-    bucket.meddle = lambda request: request.command == "PUT" and "/results/" in request.key and error(403, "No")
-    client = cluster.follow(*work.arguments[:3], "--max-rounds", 4)
+    is_held = lambda request: lost == "packs" and request.command == "PUT" and "/results/" in request.key
+    bucket.meddle = lambda request: is_held(request) and error(403, "AccessDenied")
+    client = cluster.follow(*work.arguments[:5], "--max-rounds", 20)
     labels = client.job().labels
+    rig.until(lambda: lost == "packs" or not keys(bucket, "logs"), "the archive")
     cluster.kill("n1")
-    for key in keys(bucket, "logs"):
-        if "/packs/" in key:
-            del bucket.objects[key]
+    for key in [key for key in list(bucket.objects) if f"/{lost}/" in key]:
+        del bucket.objects[key]
     bucket.meddle = lambda request: None
     cluster.start("n1")
-    first = lambda: call(cluster, "n1", "GET", f"jobs/{client.id()}/labels?round=1", seconds=30)
+    all_serve(cluster, client.id())
+    ask = lambda: cluster.call(cluster.addresses()[0], "POST", f"jobs/{client.id()}/rounds/1/tiles", [0])[0].status
+    assert rig.until(lambda: (status := ask()) != 503 and status, "an answer") in (200, 410)
     assert (cluster.fetch(client.id()) == labels).all()

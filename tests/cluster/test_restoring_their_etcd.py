@@ -13,7 +13,7 @@ import network
 import rig
 import users
 from test_damage_in_their_etcd import ask, values
-from vouching import Plain, all_serve, call, finish
+from vouching import Plain, all_serve, call, finish, wait
 
 
 class LoneEtcd:
@@ -222,3 +222,22 @@ def test_single_keys_that_are_deleted_or_put_back_halt_etcd_and_a_recovery_undoe
         cluster.kill("n1")
         cluster.start("n1")
         all_serve(cluster, job)
+
+
+def test_a_job_that_is_publishing_says_in_time_that_etcd_is_full(etcd, up, bucket):
+    is_writing, may_write = threading.Event(), threading.Event()
+    bucket.meddle = lambda request: request.body.startswith(b"II") and (is_writing.set() or not may_write.wait())
+    with etcd.running(f"--quota-backend-bytes={8 << 20}"), contextlib.ExitStack() as stack:
+        stack.callback(may_write.set)
+        cluster = up(3, "--etcd", etcd.urls[0], "--allow-write=s3://bucket")
+        job = cluster.ask("label", "mosaic:64x64", "-o", "s3://bucket/map.tif", "--detach")[0]["job"]
+        rig.until(is_writing.is_set, "the publisher")
+        refusals = (etcd.attempt("put", f"other/{key}", text="x" * 1_000_000).stderr for key in range(100))
+        assert any("space exceeded" in it for it in refusals)
+        reason = lambda name: (call(cluster, name, "GET", f"jobs/{job}")[1] or {}).get("reason")
+        assert wait(lambda: all(rig.side_by_side(reason, list(cluster.pids))), 30)
+
+        may_write.set()
+        deleted = json.loads(etcd.control("del", "--prefix", "other/", "-w", "json"))
+        etcd.control("compact", deleted["header"]["revision"], "--physical")
+        rig.until(lambda: (call(cluster, "n1", "GET", f"jobs/{job}")[1] or {}).get("state") == "done", "the end")

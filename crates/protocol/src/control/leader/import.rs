@@ -161,7 +161,10 @@ impl Import {
     fn repeat_requests(&self, cx: &Context, jobs: &mut Jobs) {
         let Some(job) = jobs.edit(self.offer.delta.job) else { return };
         job.draft.update(|state| {
-            state.publication.merge(&self.offer.state.publication);
+            // Its end is the job's end.
+            if !state.publication.has_ended() {
+                state.publication.merge(&self.offer.state.publication);
+            }
             state.sharing = self.sharing_beside(cx, &state.sharing);
         });
         if self.offer.state.outcome == Outcome::Cancelled {

@@ -302,7 +302,9 @@ impl Job {
     pub fn foldable(&self) -> Round {
         let saved = self.committed.len().min(self.frontier);
         let best = self.committed.best_at(saved.saturating_sub(1));
-        self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(saved, Round::min)
+        // An archived job has given up its earlier rounds, so a wish for one does not hold up the run that remakes it.
+        let pins = self.pins.keys().filter(|&&pin| Some(pin) != best && !self.committed.is_archived());
+        pins.map(|pin| pin.saturating_add(1)).fold(saved, Round::min)
     }
 
     /// Whether etcd has all of the draft.

@@ -198,7 +198,8 @@ impl StoredJob {
         let Some((job, copies)) = jobs.edit_with_copies(run.job) else { return };
         (job.in_store.is_index_read, job.in_store.has_results) = (true, has_results);
         // A recovery may have brought back a ledger from before its logs were folded, or were replaced by its results.
-        if is_first && has_results && !job.draft.is_archived() && !job.draft.is_rewound() && job.is_committed() {
+        let has_that_end = job.draft.has_ended() && job.draft.len() == job.committed.len();
+        if is_first && has_results && has_that_end && !job.draft.is_archived() && !job.draft.is_rewound() {
             cx.log(format!("job {} is archived", run.job));
             job.draft.archive();
         } else if is_first && !job.draft.has_ended() && copies.most_folded() > job.draft.len() {

@@ -51,6 +51,7 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Speed | A stuck tile with many labels [takes longer for each round](bugs/L14-a-row-that-stalled.md) | Not measured |
 | Availability | A recovery waits for the operator if [a survivor's disk cannot be read](bugs/Q21-a-survivor-that-could-not-be-read.md) or [the backup is damaged](bugs/K11-a-recovery-passed-over-a-damaged-backup.md). Restoring etcd key by key [always needs a recovery](bugs/O11-a-leader-in-the-middle-of-a-restore.md) | Not measured |
 | Availability | An automatic recovery [waits for a damaged backup](bugs/an-automatic-recovery-passed-over-a-damaged-backup.md), and [does not begin without the arbiter](bugs/Z22-automatic-recovery-binds-another-store.md) | Not measured |
+| Availability | After a recovery that may have lost a revocation, [all tokens wait for the operator](bugs/a-recovery-brought-back-a-revoked-user.md) | Not measured |
 | Availability | A cluster whose store was emptied [has no leader](bugs/K13-a-leader-with-another-store.md) until its operator acts | Not measured |
 | Availability | A node without a leader [shows jobs only to the first operator](bugs/Q33-a-revoked-token-on-a-node-apart.md) | Not measured |
 | Availability | Without a leader, [a shared job cannot be seen](bugs/C8-a-share-that-a-node-has-not-seen-end.md). A node that is far behind [serves no stream or fetch](bugs/C1-a-status-before-catching-up.md) | Not measured |

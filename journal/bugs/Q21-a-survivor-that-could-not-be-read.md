@@ -8,7 +8,7 @@
 
 **Fix.** Such a survivor holds up the recovery, which goes on by itself once the disk works. The command names the node, and exits with 1. `--skip-unreadable` is the operator's word to go on. A node that answers, but could not save the last identity, needs that word too. With a store nothing waits, since that has all that was confirmed.
 
-**What remains.** A revocation that no survivor has cannot be told from none. To end every token until the operator confirms it would be safe. But the contract makes the plain command enough to go on, and the tokens of everybody else are confirmed data too. It stays [a limit](../../docs/limits.md).
+**What it left.** A revocation that no survivor has cannot be told from none. [A later fix](a-recovery-brought-back-a-revoked-user.md) suspends the tokens until the operator confirms them.
 
 **Test.** `test_a_recovery_lets_nobody_in_whose_revocation_is_in_a_file_that_gives_errors`.
 

@@ -206,7 +206,10 @@ class Cluster:
         """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL."""
         where = f"https://{self.nodes()[at]['address']}" if at else self.folder
         command = "cluster", "recover", where, "--token-file", self.credentials / "operator.token", "--json"
-        return json.loads(succeed(*command, *["--skip-unreadable"] * skip_unreadable))
+        outcome = json.loads(succeed(*command, *["--skip-unreadable"] * skip_unreadable))
+        if outcome.get("suspended_users"):
+            self.ask("user", "confirm", at=at)
+        return outcome
 
     def disk(self, name):
         return self.folder / name

@@ -77,6 +77,7 @@ def test_every_operation_answers_as_described(up, tmp_path):
     call("post", "/v1/users", {"key": "first", "name": "ada"})
     call("post", "/v1/jobs/{job}/share", {"add": ["ada"]})
     call("post", "/v1/recovery", {})
+    call("post", "/v1/recovery/users")
     for path in ("jobs", "node", "nodes", "usage", "resources", "etcd", "recovery", "session", "users"):
         call("get", f"/v1/{path}")
     call("get", "/metrics")

@@ -24,7 +24,7 @@ LOOKING = [("GET", path) for path in ("node", "nodes", "etcd", "session", "jobs"
 LOOKING += [("GET", "resources"), ("GET", f"{JOB}/progress"), ("GET", f"{JOB}/log")]
 LOOKING += [("POST", f"{JOB}/rounds/1/{what}") for what in ("tiles", "pieces")]
 RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", "blobs/renew", f"{JOB}/cancel")] + [("DELETE", JOB)]
-RULING = [("GET", "users"), ("POST", "users"), ("GET", "users/nobody"), ("DELETE", "users/nobody"), ("GET", "recovery"), ("POST", "recovery")]
+RULING = [("GET", "users"), ("POST", "users"), ("GET", "users/nobody"), ("DELETE", "users/nobody"), ("GET", "recovery"), ("POST", "recovery/users"), ("POST", "recovery")]
 RULING += [("POST", "node/drain")]
 
 

@@ -168,4 +168,6 @@ class Machine:
         command = [self.command[0], "cluster", "recover", urls, "--json"]
         began, environment = time.time(), os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]}
         done = subprocess.run(command, capture_output=True, text=True, env=environment)
+        if "seamline user confirm" in done.stderr:
+            subprocess.run([self.command[0], "user", "confirm", "--cluster", urls], capture_output=True, env=environment)
         return {"began": began, "code": done.returncode, "stdout": done.stdout, "stderr": done.stderr}

@@ -356,6 +356,9 @@ class Saboteur:
         def recover():
             began, command = self.wire.now(), [*machine.enter, self.cluster.program, "cluster", "recover", f"https://{node}", "--json"]
             done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]})
+            if "seamline user confirm" in done.stderr:
+                confirm = [*machine.enter, self.cluster.program, "user", "confirm", "--cluster", f"https://{node}"]
+                subprocess.run(confirm, capture_output=True, env=os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]})
             side = [self.cluster.nodes[number] for number in who]
             self.wire.write("recovery apart", began, nodes=side, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
 

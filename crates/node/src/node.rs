@@ -117,7 +117,7 @@ impl Node {
             traffic: traffic.clone(),
             links,
             etcd: etcd.clone(),
-            registry: Registry::new(credentials, driver.clone()),
+            registry: Registry::new(credentials, driver.clone(), etcd.identities()),
             observer,
             drain: drain.clone(),
         };

@@ -26,6 +26,8 @@ pub enum Command {
     },
     /// List the users
     List(Cluster),
+    /// After a recovery, let the suspended tokens work again. First revoke any user who has come back
+    Confirm(Cluster),
     /// Take back a user's token. The user's jobs go on, and `add` gives the same name a new token
     Revoke {
         name: String,
@@ -41,6 +43,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
             print(if on.json { serde_json::json!({"name": name, "token": token}).to_string() } else { token })
         }
         Command::Revoke { name, on } => Ok(on.connect()?.revoke_user(&name)?),
+        Command::Confirm(on) => Ok(on.connect()?.confirm_users()?),
         Command::List(on) => on.connect()?.users()?.iter().try_for_each(|user| on.show(user, in_words)),
     }
 }

@@ -35,4 +35,7 @@ pub struct RecoveryView {
     pub users_version: u64,
     /// The old data that a survivor has, and could not read. It may hold more than the cluster has kept.
     pub unread: Vec<String>,
+    /// The users whose tokens wait for `seamline user confirm`, since only the missing machines may know of a revocation.
+    #[serde(default)]
+    pub suspended_users: Vec<String>,
 }

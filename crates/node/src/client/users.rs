@@ -37,6 +37,11 @@ impl Client {
         self.wait(cluster.call::<Value>(Method::DELETE, &format!("{path}?tokens={}", known["tokens"]))).map(drop)
     }
 
+    /// Lets the tokens work again that a recovery has suspended.
+    pub fn confirm_users(&self) -> Result<(), Error> {
+        self.wait(self.cluster()?.call::<Value>(Method::POST, "recovery/users")).map(drop)
+    }
+
     pub(super) fn cluster(&self) -> Result<&Remote, Error> {
         match &self.place {
             Place::Cluster(remote) => Ok(remote),

@@ -68,6 +68,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(etcd))
         .routes(routes!(recovery::outcome, recovery::recover))
         .routes(routes!(caller::me, caller::log_in, caller::log_out))
+        .routes(routes!(users::confirm_users))
         .routes(routes!(users::list_users, users::add_user))
         .routes(routes!(users::count_tokens, users::revoke_user))
         .routes(routes!(jobs::put_blob))

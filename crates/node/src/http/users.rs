@@ -76,3 +76,15 @@ pub(super) async fn revoke_user(
     tracing::info!(user = name, by = operator.name, "revoked a user");
     Ok(Json(Nothing {}))
 }
+
+/// For operators: lets the tokens work again that a recovery has suspended, since it may have lost a revocation.
+#[utoipa::path(post, path = "/v1/recovery/users", responses((status = OK, body = Nothing)))]
+pub(super) async fn confirm_users(
+    State(host): Hosted,
+    Operator(operator): Operator,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<Nothing>, Error> {
+    host.registry.confirm_users(&caller.hash).await?;
+    tracing::info!(by = operator.name, "confirmed the users");
+    Ok(Json(Nothing {}))
+}

@@ -1,6 +1,6 @@
 //! The table of users, and the rows that make it. A token is only ever given or revoked, so rows may come in any order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -102,6 +102,10 @@ pub(super) enum Row {
     GivenAfter(TokenHash, String, Role, Priority, u32),
     /// A revocation after so many. It also ends the name's tokens from before those, which may yet be imported.
     RevokedAfter(TokenHash, u32),
+    /// An operator's word, after so many, that no revocation is missing.
+    Confirmed {
+        confirmed_after: u32,
+    },
 }
 
 impl Row {
@@ -109,19 +113,22 @@ impl Row {
         match *self {
             Row::Given(..) | Row::Revoked(_) => 0,
             Row::GivenAfter(.., recoveries) | Row::RevokedAfter(_, recoveries) => recoveries,
+            Row::Confirmed { confirmed_after } => confirmed_after,
         }
     }
 }
 
-/// Each token's user, and for each name the number of recoveries at its last revocation.
+/// Each token's user, and for each name the number of recoveries at its last revocation. And for each token,
+/// that number when it was given or last confirmed.
 #[derive(Default)]
-pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, u32>);
+pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, u32>, BTreeMap<TokenHash, u32>);
 
 impl FromIterator<Row> for Table {
     /// If two sides of a recovery gave one token with different rights, it has the lesser.
     fn from_iter<Rows: IntoIterator<Item = Row>>(rows: Rows) -> Table {
         let mut users = BTreeMap::new();
         let (mut given, mut revoked, mut revoked_names) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let mut confirmed = 0;
         for row in rows {
             let recoveries = row.recoveries();
             match row {
@@ -132,6 +139,7 @@ impl FromIterator<Row> for Table {
                     user.priority = user.priority.min(priority);
                 }
                 Row::Revoked(hash) | Row::RevokedAfter(hash, _) => raise(&mut revoked, hash, recoveries),
+                Row::Confirmed { .. } => confirmed = recoveries.max(confirmed),
             }
         }
         for (user, &recoveries) in users.iter().filter_map(|(hash, user)| Some((user, revoked.get(hash)?))) {
@@ -140,7 +148,8 @@ impl FromIterator<Row> for Table {
         for (hash, user) in &mut users {
             user.revoked = revoked.contains_key(hash) || revoked_names.get(&user.name) > given.get(hash);
         }
-        Table(users, revoked_names)
+        given.values_mut().for_each(|recoveries| *recoveries = confirmed.max(*recoveries));
+        Table(users, revoked_names, given)
     }
 }
 
@@ -184,6 +193,17 @@ impl Table {
     /// How many tokens a name has been given, revoked or not.
     pub fn tokens_of(&self, name: &str) -> usize {
         self.0.values().filter(|user| user.name == name).count()
+    }
+
+    /// Whether a token waits for an operator, since the recovery with this number may have lost its revocation.
+    pub fn is_suspended(&self, hash: &TokenHash, doubted_recovery: u32) -> bool {
+        self.get(hash).is_some_and(|user| !user.revoked) && self.2.get(hash) < Some(&doubted_recovery)
+    }
+
+    /// The names of those who have such a token.
+    pub fn suspended(&self, doubted_recovery: u32) -> BTreeSet<String> {
+        let tokens = self.0.iter().filter(|(hash, _)| self.is_suspended(hash, doubted_recovery));
+        tokens.map(|(_, user)| user.name.clone()).collect()
     }
 
     /// The rows that revoke every token of a name.

@@ -43,7 +43,7 @@ pub struct Recover {
     login: Login,
 
     // Off by default, since it gives up safety for availability. See journal/bugs/Q21-a-survivor-that-could-not-be-read.md.
-    /// Go on without what a survivor cannot read. Until it can, jobs may be missing and revoked users may be back
+    /// Go on without what a survivor cannot read. Until it can, jobs and revocations may be missing
     #[arg(long)]
     skip_unreadable: bool,
 
@@ -84,9 +84,16 @@ impl Recover {
         note(format!("The cluster goes on under a new identity, {source} {}.", survivors.join(", ")));
         notes.iter().for_each(note);
 
-        let RecoveryView { jobs, users_version, unread } = client.recovery().map_err(|why| {
+        let RecoveryView { jobs, users_version, unread, suspended_users } = client.recovery().map_err(|why| {
             Failure::Failed(format!("the cluster has its new etcd, but its jobs cannot be listed yet: {why}"))
         })?;
+        if !suspended_users.is_empty() {
+            note(format!(
+                "The survivors may have missed a revocation, so the tokens of {} are suspended. Revoke those who should \
+                 have none, and then run `seamline user confirm`.",
+                suspended_users.join(", ")
+            ));
+        }
         let (uncertain, kept): (Vec<JobView>, Vec<JobView>) =
             jobs.into_iter().partition(|job| job.recovered_at.is_some());
         if self.json {
@@ -97,6 +104,7 @@ impl Recover {
                 "uncertain": uncertain,
                 "users_version": users_version,
                 "unread": unread,
+                "suspended_users": suspended_users,
             }));
         }
         print(format!("Jobs that had ended, and are kept as they were: {}.", kept.len()))?;

@@ -24,7 +24,7 @@ To confirm it, we froze a follower in an idle cluster and wrote 6 MB. In both ru
 
 A thin link is not affected, since the limit counts only the time without any acknowledgement. After a short cut, etcd sends by single requests until the peer has opened its stream again.
 
-**What is left.** `pidfd_getfd` needs Linux 5.6, and a container's filter may forbid it without `CAP_SYS_PTRACE`. The node then warns once, and behaves as before.
+**What is left.** `pidfd_getfd` needs Linux 5.6, and a container's filter may forbid it without `CAP_SYS_PTRACE`. The node then warns once, and behaves as before. To put off a removal while `/proc/net/tcp` shows a full stream would need no privilege, but has the fault of the first option above, so it was not built.
 
 **A wrong guess.** In a failed test's log a commit came a second after a removal, and we took that for the same stall. It was a revocation, which waits until a silent node is given up.
 

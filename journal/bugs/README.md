@@ -14,8 +14,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A14, H1. Restarts during a change of voters paused the cluster for good](A14-H1-restarts-in-a-change.md)
 - [A15. A suspended machine acted on stale reports](A15-stale-reports.md)
 - [A17. A node answered from an old disk](A17-an-old-disk-answers.md)
-- [A18. A majority of voters goes back in time together (open)](A18-a-majority-goes-back.md)
-- [A19. Both sides of a recovery confirm until they meet (open)](A19-two-sides-of-a-recovery.md)
+- [A18. A majority of voters goes back in time together (open without a store)](A18-a-majority-goes-back.md)
+- [A19. Both sides of a recovery confirm until they meet (open without a store)](A19-two-sides-of-a-recovery.md)
 - [A20. Merging the owners of files could halt the cluster](A20-merged-owners.md)
 - [A21. The log of a member without a vote could not be salvaged](A21-a-log-without-a-vote.md)
 - [A22. A job that one side of a recovery cancelled lost the other side's rounds](A22-cancelled-on-one-side.md)
@@ -78,6 +78,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
 - [C201: a revocation after a recovery is undone when the missing machines return](C201-a-revocation-after-a-recovery.md)
 - [C203: An open reader of a Zarr on a disk got a corner of the new map](C203-an-open-zarr-and-another-grid.md)
+- [C204: an import turned a job that had failed into one that was done](C204-an-import-changed-a-jobs-end.md)
+- [C205: after etcd was restored, results in the store were taken for lost](C205-stored-results-taken-for-lost.md)
 - [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
 - [A file on a server without ETags and dates was known by its size alone](D2-a-server-that-names-no-version.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
@@ -86,6 +88,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [D6. A fetch from a damaged state folder never ended](D6-a-fetch-that-never-ended.md)
 - [D7. A learner that needed over 30 s was killed again and again](D7-a-learner-behind-a-thin-link.md)
 - [D8. One 404 failed a job as changed](D8-one-404.md)
+- [D9: a large submission deposed each leader in turn](D9-a-large-submission-over-a-thin-link.md)
 - [An etcd that refused the client's certificate gave the reason "400"](D10-a-refusal-in-plain-text.md)
 - [D11. Every confirmed status was a write to etcd](D11-every-status-was-a-write.md)
 - [D12. A refused job took its state folder](D12-a-refused-job-took-its-folder.md)
@@ -265,7 +268,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K6: an outage of the store was blamed on the machines](K6-an-outage-of-the-store-blamed-the-machines.md)
 - [K6. `learn --validate --state` always failed](K6-validating-with-a-state.md)
 - [K7: a lost id disowned every result](K7-a-lost-id-disowned-every-result.md)
-- [K8, R3: a full store cannot be freed (open)](K8-R3-a-full-store-cannot-be-freed.md)
+- [K8, R3: a full store could not be freed](K8-R3-a-full-store-cannot-be-freed.md)
 - [K8. `cluster up` counted one disk once for each node](K8-one-disk-for-many-nodes.md)
 - [K9, R18. One job's lack of disk stopped everybody](K9-R18-a-job-runs-out-alone.md)
 - [K9: workers used up an output's tries](K9-workers-used-up-an-outputs-tries.md)
@@ -658,14 +661,20 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A temporary file that was taken for a copy](a-file-taken-for-a-copy.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
+- [A recovery brought back a revoked user](a-recovery-brought-back-a-revoked-user.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
+- [A store that took 4.5 s for each answer stopped the cluster](a-slow-store-stopped-the-cluster.md)
 - [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
 - [One node with a stray `--store` bound the cluster to it](a-stray-store-bound-the-cluster.md)
 - [An automatic recovery passed over a damaged backup](an-automatic-recovery-passed-over-a-damaged-backup.md)
+- [A wish for an earlier round held up the remaking of a result](an-earlier-round-held-up-a-lost-result.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
 - [An output with `SlowDown` in its name hung](an-output-named-slowdown.md)
 - [A withdrawal that was never confirmed undid a later share](an-unconfirmed-withdrawal-undid-a-share.md)
+- [A missing bucket, and keys that may not list, were not refused](an-unfit-store-was-not-refused.md)
 - [Centres that began at the transform's corner were taken for corners](corners-or-centres.md)
+- [Damage to the backup lasted until a recovery met it](damage-to-the-backup-lasted.md)
+- [`drain` counted workers as machines](drain-counted-workers.md)
 - [Evidence of two samples was read as one](evidence-of-two-samples.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)
 - [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)

@@ -6,11 +6,11 @@
 
 **Cause.** Without a store, a revocation that no survivor has cannot be told from none. The recovery took it for none.
 
-**Fix.** The founder decides whether one may be missing, and records that in the identity. All earlier tokens then get 503 until an operator runs `seamline user confirm`, so their clients wait and go on. No revocation can be missing if there is a backup or a witness, if half of the voters have their logs, or if a survivor followed the leader until the quorum ended and has been refused by half of the voters ever since. With the user's own etcd, every core node must be there. `--skip-unreadable` always suspends.
+**Fix.** The founder decides whether one may be missing, and records that in the identity. All earlier tokens then get 503 until an operator runs `seamline user confirm`, so their clients wait and go on. No revocation can be missing if there is a backup or a witness, if half of the voters have their logs, or if a survivor followed the leader until the quorum ended and has been refused by half of the voters ever since. With the user's own etcd, every core node must be there. `--skip-unreadable` always suspends. If the survivors know no user, the command confirms by itself: in a first attempt, a user who was imported later waited without the operator's knowing.
 
 **An option that lost.** To suspend after every recovery is simpler, but would stop every user's script after the commonest one, in which nodes die beside survivors that see it.
 
-**What it leaves.** A firewall that refuses connections looks like a death. Survivors on old copies of their disks count as they are, which is [A18](A18-a-majority-goes-back.md). If the only survivor that knew is lost before its import, a second recovery may not notice.
+**What it leaves.** A confirmation also covers tokens that are imported after it. A firewall that refuses connections looks like a death. Survivors on old copies of their disks count as they are, which is [A18](A18-a-majority-goes-back.md). If the only survivor that knew is lost before its import, a second recovery may not notice.
 
 **Test.** `tests/cluster/test_users_after_a_recovery.py`.
 

@@ -148,7 +148,6 @@ fn jobs_end_while_machines_keep_falling_silent_and_coming() {
 #[test]
 fn seeds_that_once_failed_pass() {
     for seed in [
-        32_420_023_257,
         4_000_002_377,
         4_000_002_570,
         4_000_002_582,

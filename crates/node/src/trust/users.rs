@@ -119,9 +119,9 @@ impl Row {
 }
 
 /// Each token's user, and for each name the number of recoveries at its last revocation. And for each token,
-/// that number when it was given or last confirmed.
+/// that number when it was given. Last, that number when the users were last confirmed.
 #[derive(Default)]
-pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, u32>, BTreeMap<TokenHash, u32>);
+pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, u32>, BTreeMap<TokenHash, u32>, u32);
 
 impl FromIterator<Row> for Table {
     /// If two sides of a recovery gave one token with different rights, it has the lesser.
@@ -148,8 +148,7 @@ impl FromIterator<Row> for Table {
         for (hash, user) in &mut users {
             user.revoked = revoked.contains_key(hash) || revoked_names.get(&user.name) > given.get(hash);
         }
-        given.values_mut().for_each(|recoveries| *recoveries = confirmed.max(*recoveries));
-        Table(users, revoked_names, given)
+        Table(users, revoked_names, given, confirmed)
     }
 }
 
@@ -197,7 +196,12 @@ impl Table {
 
     /// Whether a token waits for an operator, since the recovery with this number may have lost its revocation.
     pub fn is_suspended(&self, hash: &TokenHash, doubted_recovery: u32) -> bool {
-        self.get(hash).is_some_and(|user| !user.revoked) && self.2.get(hash) < Some(&doubted_recovery)
+        let is_earlier = self.2.get(hash) < Some(&doubted_recovery);
+        is_earlier && !self.is_confirmed(doubted_recovery) && self.get(hash).is_some_and(|user| !user.revoked)
+    }
+
+    pub fn is_confirmed(&self, doubted_recovery: u32) -> bool {
+        self.3 >= doubted_recovery
     }
 
     /// The names of those who have such a token.

@@ -214,6 +214,10 @@ impl EmptyScene {
 
 #[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
 impl Image for EmptyScene {
+    fn ruled_out(&self, _: Rect) -> Result<Vec<bool>, InputError> {
+        Err(no_data(&self.name))
+    }
+
     fn is_blank(&self, _: Rect) -> Result<bool, InputError> {
         Ok(false)
     }

@@ -279,6 +279,8 @@ fn inexact_penalties(table: &[f64], labels: usize) -> [bool; 2] {
 /// The trust in the pixels of a rectangle, as far as the model depends on it.
 #[derive(Default)]
 struct Shares {
+    /// Where no trust lets the weights overrule the network. See [`Image::ruled_out`]. It has no rim.
+    ruled_out: Vec<bool>,
     trust: Vec<u8>,
     rect: Rect,
 }
@@ -307,6 +309,17 @@ fn blend(
     }
 }
 
+/// Gives the least score to what is ruled out in the square at `place` of a rectangle of this width.
+fn rule_out(scores: &mut [Plane<f32>], ruled_out: &[bool], width: usize, place: Rect) {
+    let labels = scores.len();
+    for y in (0..place.height).filter(|_| !ruled_out.is_empty()) {
+        let row = &ruled_out[((place.top as usize + y) * width + place.left as usize) * labels..];
+        for at in (0..place.width * labels).filter(|&at| row[at]) {
+            scores[at % labels][y * SIDE + at / labels] = f32::MIN;
+        }
+    }
+}
+
 fn index(rect: Rect, y: u64, x: u64) -> usize {
     (y - rect.top) as usize * rect.width + (x - rect.left) as usize
 }
@@ -322,7 +335,7 @@ impl Weighted {
     fn shares(&self, part: Rect) -> Result<Shares, InputError> {
         let rect = part.grown(1, self.image.extent());
         match self.trust.as_ref().filter(|_| self.gain.is_some()) {
-            Some(trust) => Ok(Shares { trust: trust.read(rect)?, rect }),
+            Some(trust) => Ok(Shares { trust: trust.read(rect)?, rect, ruled_out: self.image.ruled_out(part)? }),
             None => Ok(Shares::default()),
         }
     }
@@ -389,6 +402,8 @@ impl Weighted {
             self.classes.apply(inputs, &mut scores, self.isa);
             if let Some(gain) = self.gain {
                 let (given, around) = &squares.given;
+                // The weights' best class must be one that is allowed, since the others are placed by it.
+                rule_out(&mut scores, &shares.ruled_out, part.width, place);
                 vectorised!(self.isa, _S => {
                     network.clear();
                     for band in given.values.chunks_exact(around.area()).take(scores.len()) {
@@ -397,6 +412,7 @@ impl Weighted {
                     let trust = square(&shares.trust[index(shares.rect, y, x)..], shares.rect.width, size);
                     blend(&mut scores, gain, &network, &is_learned, (&trust, &flags_of(&holes.map(|row| !row))));
                 });
+                rule_out(&mut scores, &shares.ruled_out, part.width, place);
             }
             take(place, &scores, if self.has_holes { holes } else { &NO_PIXELS });
         });

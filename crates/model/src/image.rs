@@ -70,6 +70,12 @@ pub trait Image: Send + Sync {
         Ok(false)
     }
 
+    /// If it holds a network's scores, whether those rule out each class, as `[pixels][classes]`. It may be empty if
+    /// they rule out none.
+    fn ruled_out(&self, _rect: Rect) -> Result<Vec<bool>, InputError> {
+        Ok(Vec::new())
+    }
+
     /// Fills `pixels` with those of `rect`, which lies inside the image.
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
 

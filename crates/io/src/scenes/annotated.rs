@@ -66,6 +66,10 @@ impl Image for Annotated {
         self.features.guide()
     }
 
+    fn ruled_out(&self, rect: Rect) -> Result<Vec<bool>, InputError> {
+        self.features.ruled_out(rect)
+    }
+
     fn is_blank(&self, rect: Rect) -> Result<bool, InputError> {
         self.features.is_blank(rect)
     }

@@ -52,6 +52,10 @@ impl Image for Guided {
         self.guide.expect(rect);
     }
 
+    fn ruled_out(&self, rect: Rect) -> Result<Vec<bool>, InputError> {
+        self.features.ruled_out(rect)
+    }
+
     fn is_blank(&self, rect: Rect) -> Result<bool, InputError> {
         self.features.is_blank(rect)
     }

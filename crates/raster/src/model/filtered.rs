@@ -18,6 +18,13 @@ pub(super) struct FilteredGrid {
     pub isa: Isa,
 }
 
+impl FilteredGrid {
+    /// The places in `[pixels][classes]` of the scores that no filter may raise.
+    fn ruled_out(&self, rect: Rect) -> Result<impl Iterator<Item = usize>, InputError> {
+        Ok(self.scores.ruled_out(rect)?.into_iter().enumerate().filter_map(|(at, is_out)| is_out.then_some(at)))
+    }
+}
+
 impl Grid for FilteredGrid {
     fn name(&self) -> &str {
         self.plain.name()
@@ -51,6 +58,7 @@ impl Grid for FilteredGrid {
     fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
         let (mut pixels, mut costs) = (Pixels::default(), Vec::new());
         self.scores.read(rect, &mut pixels)?;
+        self.ruled_out(rect)?.for_each(|at| pixels.values[at] = f32::MIN);
         pixels.values.chunks_exact(self.shape().labels).for_each(|values| self.steps.costs(values, &mut costs));
         Ok(costs)
     }
@@ -79,8 +87,9 @@ impl Grid for FilteredGrid {
         let (labels, mut pixels) = (self.shape().labels, Pixels::default());
         let mut builder = Builder::new(rect.height, rect.width, blocks_of(rect.height, rect.width).count() * labels);
         for part in rects::parts(Rect { top: 0, left: 0, ..rect }, SIDE, TILE_SIDE) {
-            self.scores
-                .read_bands(Rect { top: rect.top + part.top, left: rect.left + part.left, ..part }, &mut pixels)?;
+            let part = Rect { top: rect.top + part.top, left: rect.left + part.left, ..part };
+            self.scores.read_bands(part, &mut pixels)?;
+            self.ruled_out(part)?.for_each(|at| pixels.values[at % labels * part.area() + at / labels] = f32::MIN);
             vectorised!(self.isa, _S => builder.add_row(&pixels.values, (part.height, part.width), Some(&pixels.valid)));
         }
         let values = Values::Floats(builder.finish(), self.steps);

@@ -198,6 +198,10 @@ impl Image for Filtered {
         self.network.bands()
     }
 
+    fn ruled_out(&self, rect: Rect) -> Result<Vec<bool>, InputError> {
+        self.network.ruled_out(rect)
+    }
+
     fn expect(&self, rect: Rect) {
         self.network.expect(rect);
         self.guide.expect(rect);

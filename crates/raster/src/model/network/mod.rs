@@ -14,6 +14,8 @@ pub use filter::Filter;
 /// The classes that a network all but rules out share this much. With five classes that is what a byte of 0 stands for,
 /// so floats and bytes give much the same numbers.
 const DOUBT: f32 = 0.005;
+/// A logit so far below the best is no network's opinion, but a mask, such as -9999, -1e9 or minus infinity.
+const MASKED_BELOW: f32 = 9000.0;
 /// A sigmoid in floats may be rounded up to this.
 const SIGMOID_MAX: f32 = 1.01;
 /// With more classes than this the filter would cost more than all the rest, so weights do without it.
@@ -34,11 +36,14 @@ pub(crate) struct Network {
     kind: ScoreKind,
     /// What a single band of probabilities holds where the second class is certain.
     certain: f32,
+    /// Whole numbers may be logits that lack their scale, and a probability of 0 may only have been rounded.
+    may_hold_masks: bool,
 }
 
 impl Network {
     pub fn new(stored: Arc<dyn Image>, kind: ScoreKind, is_whole: bool) -> Network {
-        Network { stored, kind, certain: if is_whole { u8::MAX.into() } else { 1.0 } }
+        let may_hold_masks = kind == ScoreKind::Logits && !is_whole;
+        Network { stored, kind, certain: if is_whole { u8::MAX.into() } else { 1.0 }, may_hold_masks }
     }
 
     /// Gives numbers in proportion to the probabilities. A pixel without data gets equal ones.
@@ -63,7 +68,7 @@ impl Network {
             if !is_valid {
                 values.fill(0.0);
             } else if is_logits {
-                let best = values.iter().copied().fold(f32::MIN, f32::max).min(f32::MAX);
+                let best = best_logit(values);
                 values.iter_mut().for_each(|value| *value = value.min(best) - best);
             }
         }
@@ -75,6 +80,10 @@ impl Network {
         }
         Ok(())
     }
+}
+
+fn best_logit(logits: &[f32]) -> f32 {
+    logits.iter().copied().fold(f32::MIN, f32::max).min(f32::MAX)
 }
 
 /// Makes probabilities of each pixel's odds.
@@ -106,6 +115,23 @@ impl Image for Network {
 
     fn bands(&self) -> usize {
         self.stored.bands().max(2)
+    }
+
+    fn ruled_out(&self, rect: Rect) -> Result<Vec<bool>, InputError> {
+        let (bands, mut pixels) = (self.stored.bands(), Pixels::default());
+        if self.may_hold_masks {
+            self.stored.read(rect, &mut pixels)?;
+        }
+        let mut ruled_out = Vec::new();
+        if !pixels.values.iter().fold(false, |is_large, value| is_large | (value.abs() >= MASKED_BELOW / 2.0)) {
+            return Ok(ruled_out);
+        }
+        for (stored, &is_valid) in pixels.values.chunks_exact(bands).zip(&pixels.valid) {
+            let logits = if bands == 1 { &[0.0, stored[0]] } else { stored };
+            let best = best_logit(logits);
+            ruled_out.extend(logits.iter().map(|logit| is_valid && best - logit.max(f32::MIN) >= MASKED_BELOW));
+        }
+        Ok(ruled_out)
     }
 
     fn expect(&self, rect: Rect) {

@@ -50,3 +50,24 @@ def test_an_upload_of_many_tiles_is_estimated_before_it_is_sent_and_then_solved(
     job = tmp_path / "model", "--tile", tile, "--max-rounds", 2
     jobs.succeed("label", *job, "--cluster", calm.folder, "--upload", "--dry-run")
     assert jobs.label(*job, "--cluster", calm.folder, "--upload").answer == jobs.label(*job).answer
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("rule", [{}, {"bias": 0.5}, {"smoothing": 3}])
+@pytest.mark.parametrize("kind", ["logits", "probabilities"])
+def test_an_earlier_map_adds_nothing_to_the_confidence(calm, tmp_path, kind, rule):
+    rng = np.random.default_rng(0)
+    odds = np.uint8(np.maximum(255 * rasters.softmax(rng.normal(0, 2, (3, 70, 90))), 1))
+    scores = rasters.write(tmp_path / "scores.tif", np.log(np.float32(odds)) if kind == "logits" else odds)
+    pins = np.uint8(np.where(rng.random((1, 70, 90)) < 0.01, 1, 255))
+    (tmp_path / "legend.json").write_text(json.dumps({"classes": [{"name": "a"}, {"name": "b"}, {"name": "c"} | rule]}))
+    job = "label", scores, "--scores", kind, "--legend", tmp_path / "legend.json", "--tile", 48, "--window", "5,7,65x83"
+    job += "--previous", rasters.write(tmp_path / "old.tif", 0 * pins), "--change-cost", 3
+    job += "--pins", rasters.write(tmp_path / "pins.tif", pins)
+    found = []
+    for number, where in enumerate([(), ("--cluster", calm.folder, "--upload")]):
+        rasters.run(*job, *where, "-o", tmp_path / f"{number}.npy", "--confidence", tmp_path / f"{number}.tif")
+        found.append(rasters.read(tmp_path / f"{number}.tif"))
+    own = (odds * np.exp([0, 0, rule.get("bias", 0)])[:, None, None])[:, 5:, 7:]
+    wanted = np.take_along_axis(own / own.sum(0), np.load(tmp_path / "0.npy")[None], 0)[0]
+    assert abs(found[0] - np.where(pins[0, 5:, 7:] == 1, 1, wanted)).max() < 0.001 and np.array_equal(*found)

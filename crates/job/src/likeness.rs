@@ -121,6 +121,14 @@ impl Grid for EmptyGrid {
         Err(no_data(&self.name))
     }
 
+    fn has_change_costs(&self) -> bool {
+        false
+    }
+
+    fn own_planes(&self, _: Rect, _: &mut Planes) -> Result<(), InputError> {
+        Err(no_data(&self.name))
+    }
+
     fn has_pins(&self) -> bool {
         false
     }

@@ -81,7 +81,7 @@ impl Confidence for Conditionals {
         let (mut planes, mut chosen) = (Planes::with_rim(Rim::Unwanted), [0; AREA]);
         self.grid.expect(read);
         for row in squares.into_iter().flat_map(|square| rects::parts(square, SIDE, SQUARE)) {
-            self.grid.planes(row, &mut planes)?;
+            self.grid.own_planes(row, &mut planes)?;
             let costs = planes.costs(self.shift, self.isa);
             let holes = vicinity.as_ref().and(self.hole).map(|_| planes.scores.holes());
             for (column, left) in (row.left..row.right()).step_by(SIDE).enumerate() {

@@ -1,6 +1,7 @@
 //! An uploaded grid. Each piece is a square of *cells*, and begins with the place at which each of those ends.
 //!
-//! A cell is compressed by itself. It has its [`Planes`], its [offset](Grid::offset), its [costs](Grid::costs) if the job
+//! A cell is compressed by itself. It has its [`Planes`], its [own ones](Grid::own_planes) if those differ,
+//! its [offset](Grid::offset), its [costs](Grid::costs) if the job
 //! needs them, and its [pins](Grid::pins) and [trust](Grid::trust) if it has any.
 
 use std::ops::Range;
@@ -39,6 +40,8 @@ pub(super) struct GridCut {
     has_trust: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_pins: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_change_costs: bool,
     /// The height and width of a piece, and of a cell.
     piece: u64,
     cell: u64,
@@ -49,6 +52,7 @@ pub(super) struct GridCut {
 /// One cell, decoded.
 struct Cell {
     planes: Planes,
+    own_planes: Option<Planes>,
     offset: i128,
     /// Its costs and its pins as they are stored, and then its trust.
     rest: Vec<u8>,
@@ -66,6 +70,7 @@ impl GridCut {
             has_costs,
             has_trust,
             has_pins: grid.has_pins(),
+            has_change_costs: grid.has_change_costs(),
             piece: 0,
             cell: 0,
             bytes: 0,
@@ -122,6 +127,10 @@ impl GridCut {
         let (mut planes, mut content) = (Planes::default(), Vec::new());
         grid.planes(cell, &mut planes)?;
         planes.encode(&mut content);
+        if self.has_change_costs {
+            grid.own_planes(cell, &mut planes)?;
+            planes.encode(&mut content);
+        }
         content.extend(grid.offset(cell)?.to_le_bytes());
         if self.has_costs {
             content.extend(seamline_grid_marginals::fine_costs(grid, cell)?.iter().flat_map(|cost| cost.to_le_bytes()));
@@ -182,7 +191,8 @@ impl GridCut {
     /// The most that a cell of this side takes, compressed or not.
     fn cell_bytes_max(&self, shape: Shape, side: u64) -> u64 {
         let [height, width] = [shape.height, shape.width].map(|length| length.min(side).next_multiple_of(SIDE as u64));
-        let pixel = self.plane_bytes.saturating_add((self.costs_bytes(shape.labels) + self.pin_bytes()) as u64 + 2);
+        let planes = self.plane_bytes.saturating_mul(1 + u64::from(self.has_change_costs));
+        let pixel = planes.saturating_add((self.costs_bytes(shape.labels) + self.pin_bytes()) as u64 + 2);
         pixel.saturating_mul(height * width + height * width / 128).saturating_add(CELL_OVERHEAD_BYTES)
     }
 }
@@ -208,6 +218,12 @@ impl UploadedGrid {
         })
     }
 
+    fn gather(&self, rect: Rect, planes: &mut Planes, of: fn(&Cell) -> &Planes) -> Result<(), InputError> {
+        let cells = self.cells(rect).collect::<Result<Vec<_>, _>>()?;
+        let sources: Vec<_> = cells.iter().map(|(place, cell)| (*place, of(cell))).collect();
+        planes.gather(rect, &sources).ok_or_else(|| self.shelf.invalid("its parts are of different kinds"))
+    }
+
     /// A cell, and the memory that it takes.
     fn decode(&self, place: Rect) -> Result<(Cell, u64), InputError> {
         let damaged = || self.shelf.invalid("a part of it is damaged");
@@ -216,7 +232,9 @@ impl UploadedGrid {
         let packed = self.shelf.read(id.0, start..end.clamp(start, start.saturating_add(self.cell_bytes)))?;
         let content = zstd::bulk::decompress(&packed, self.cell_bytes as usize).map_err(|_| damaged())?;
         let mut rest = &content[..];
-        let planes = Planes::decode(&mut rest, self, place, self.isa).ok_or_else(damaged)?;
+        let mut next = || Planes::decode(&mut rest, self, place, self.isa).ok_or_else(damaged);
+        let planes = next()?;
+        let own_planes = self.cut.has_change_costs.then(next).transpose()?;
         let (offset, rest) = rest.split_first_chunk().ok_or_else(damaged)?;
         let pixel_bytes = self.cut.costs_bytes(self.shape().labels) + self.cut.pin_bytes();
         if rest.len() != place.area() * (pixel_bytes + usize::from(self.cut.has_trust)) {
@@ -225,8 +243,8 @@ impl UploadedGrid {
         if planes.across.iter().chain(&planes.along).any(|&strength| strength > self.cut.strength_max) {
             return Err(self.shelf.invalid("a strength is larger than its description allows"));
         }
-        let bytes = (planes.bytes() + rest.len()) as u64;
-        Ok((Cell { planes, offset: i128::from_le_bytes(*offset), rest: rest.to_vec() }, bytes))
+        let bytes = (planes.bytes() + own_planes.as_ref().map_or(0, Planes::bytes) + rest.len()) as u64;
+        Ok((Cell { planes, own_planes, offset: i128::from_le_bytes(*offset), rest: rest.to_vec() }, bytes))
     }
 
     /// Where a cell lies in its piece.
@@ -321,9 +339,15 @@ impl Grid for UploadedGrid {
     }
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        let cells = self.cells(rect).collect::<Result<Vec<_>, _>>()?;
-        let sources: Vec<_> = cells.iter().map(|(place, cell)| (*place, &cell.planes)).collect();
-        planes.gather(rect, &sources).ok_or_else(|| self.shelf.invalid("its parts are of different kinds"))
+        self.gather(rect, planes, |cell| &cell.planes)
+    }
+
+    fn has_change_costs(&self) -> bool {
+        self.cut.has_change_costs
+    }
+
+    fn own_planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        self.gather(rect, planes, |cell| cell.own_planes.as_ref().unwrap_or(&cell.planes))
     }
 
     fn plane_bytes(&self) -> u64 {

@@ -227,6 +227,16 @@ pub trait Grid: Send + Sync {
         planes.read_from(self, rect)
     }
 
+    /// Whether its scores include what a pixel pays for differing from an earlier labeling.
+    fn has_change_costs(&self) -> bool {
+        false
+    }
+
+    /// Its planes without those costs, which say nothing of how sure a pixel is.
+    fn own_planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        self.planes(rect, planes)
+    }
+
     /// The most bytes of a pixel in its planes, with the edges.
     fn plane_bytes(&self) -> u64 {
         Planes::pixel_bytes_max::<i16>(self.shape().labels)

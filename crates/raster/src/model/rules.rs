@@ -65,6 +65,12 @@ struct Ruled {
     offsets: Mutex<VecDeque<(Rect, i128)>>,
 }
 
+/// A finished grid that has change costs, and the same without them.
+struct WithOwnScores {
+    grid: Arc<dyn Grid>,
+    own: Arc<dyn Grid>,
+}
+
 struct Borders {
     penalty: Vec<u32>,
     /// The grid's own strengths are raised to the one, unless they are 0, and divided by the other.
@@ -83,6 +89,11 @@ impl Rules {
     /// If the rules give the grid another unit, that is 2^-this nats.
     pub fn fraction_bits(&self, legend: &Legend) -> Option<u32> {
         Some(self.score_shift(legend)?.saturating_add_signed(self.gauge.steps.bits()))
+    }
+
+    /// A finished `grid` that has an earlier map, with the same grid without one for its [own planes](Grid::own_planes).
+    pub fn with_own_scores(grid: Arc<dyn Grid>, own: Arc<dyn Grid>) -> Arc<dyn Grid> {
+        Arc::new(WithOwnScores { grid, own })
     }
 
     /// The grid with the terms.
@@ -277,6 +288,35 @@ impl Grid for Ruled {
     fn plane_bytes(&self) -> u64 {
         let floats = Planes::pixel_bytes_max::<f32>(self.shape().labels + 2);
         self.grid.plane_bytes() + if self.has_pixel_terms() { floats } else { 0 }
+    }
+}
+
+impl Grid for WithOwnScores {
+    delegate!(name, shape, penalty, strength_max, score_shift, can_change, remainders, plane_bytes);
+    delegate!(offset, costs, trust, is_void, may_have_holes, has_pins, pins);
+
+    fn expect(&self, rect: Rect) {
+        self.grid.expect(rect);
+    }
+
+    fn expect_again(&self) {
+        self.grid.expect_again();
+    }
+
+    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        self.grid.read(rect, patch)
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        self.grid.planes(rect, planes)
+    }
+
+    fn has_change_costs(&self) -> bool {
+        true
+    }
+
+    fn own_planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        self.own.planes(rect, planes)
     }
 }
 

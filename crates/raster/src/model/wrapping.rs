@@ -10,6 +10,8 @@ macro_rules! delegate {
     (@signature score_shift) => { delegate!(@method score_shift() -> u32); };
     (@signature remainders) => { delegate!(@method remainders() -> seamline_model::Remainders); };
     (@signature can_change) => { delegate!(@method can_change() -> bool); };
+    (@signature has_change_costs) => { delegate!(@method has_change_costs() -> bool); };
+    (@signature plane_bytes) => { delegate!(@method plane_bytes() -> u64); };
     (@signature has_pins) => { delegate!(@method has_pins() -> bool); };
     (@signature may_have_holes) => { delegate!(@method may_have_holes(rect) -> bool); };
     (@signature is_void) => { delegate!(@read is_void -> bool); };

@@ -79,6 +79,17 @@ fn finer_precision(graph: Arc<dyn Graph>, goal: Goal, temperature: f64) -> Resul
     Ok(helps.then_some(Precision { lift: lift.unwrap_or_default(), least_bits, is_wide: false }))
 }
 
+/// Refuses a graph that these weights would nearly certainly label wrongly.
+fn check_fit(weights: &GraphWeights, graph: &dyn Graph) -> Result<(), InputError> {
+    weights.check_units(graph)?;
+    let Some(label) = weights.vanishing_label(graph)? else { return Ok(()) };
+    Err(InputError::Invalid(format!(
+        "the scores of {} often favour the label {label}, which would vanish, since it was never annotated; annotate \
+         some of it and learn again. To label it anyway, give --trust-input",
+        graph.name()
+    )))
+}
+
 impl GraphModel {
     /// Whether a MODEL argument is one of these.
     pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> Result<bool, InputError> {
@@ -116,7 +127,7 @@ impl GraphModel {
         let temperature = goal.temperature(settings);
         if let Some((weights, _)) = weights {
             if !reading.trust_input {
-                weights.check_units(&*source.open()?)?;
+                check_fit(&weights, &*source.open()?)?;
             }
             return GraphModel::weighted(source, weights, temperature);
         }
@@ -162,6 +173,13 @@ impl GraphModel {
             warm = origin.warm(weights, &digest, problem, config);
         }
         let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
+        if plan.class_variables.iter().filter(|&&count| count > 0).count() == 1 && !options.is_trusted {
+            return Err(InputError::Invalid(format!(
+                "only one class is annotated in {}, so there is nothing to tell apart; annotate the others too. To \
+                 learn anyway, give --trust-input",
+                source.name
+            )));
+        }
         let record = json!({
             "source": source.name,
             "variables": source.header.variables,

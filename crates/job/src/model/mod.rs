@@ -385,8 +385,15 @@ impl About {
         let absent = self.survey().ok().filter(|survey| survey.scores.is_none()).map(|survey| {
             let (plan, codes) = (survey.plan(), survey.legend.code_table());
             let classes = (0..=u8::MAX).zip(&plan.class_pixels).take(plan.labels());
-            Vec::from_iter(classes.filter(|(_, pixels)| **pixels == 0).map(|(class, _)| codes.code(class)))
+            Vec::from_iter(classes.filter(|(_, pixels)| **pixels == 0).map(|(class, _)| codes.code(class).into()))
         });
+        let absent: Option<Vec<u32>> = match &self.form {
+            Form::AnnotatedGraph(survey) => {
+                let labels = (0..).zip(&survey.plan().class_variables);
+                Some(labels.filter(|(_, variables)| **variables == 0).map(|(label, _)| label).collect())
+            }
+            _ => absent,
+        };
         let absent = absent.filter(|codes| !codes.is_empty()).map(|codes| ("never_predicted".into(), codes.into()));
         [scenes, absent, unfamiliar, contrast].into_iter().flatten().collect()
     }

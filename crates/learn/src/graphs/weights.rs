@@ -1,6 +1,7 @@
 //! What is learned from a region graph, and the file that holds it.
 
-use seamline_model::graph::{Graph, Header, Table};
+use seamline_model::graph::{FORBIDDEN, Graph, Header, Table};
+use seamline_model::math::exp_f32;
 use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +157,26 @@ impl GraphWeights {
             (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale), had_codes: false })
         };
         units::check(name, &sample, &self.standardise.iter().map(of_variables).collect::<Vec<_>>())
+    }
+
+    /// A label that was never annotated, and so is never given, although the graph's own scores often favour it over
+    /// all the others together.
+    pub fn vanishing_label(&self, graph: &dyn Graph) -> Result<Option<usize>, InputError> {
+        let unit = (1u64 << graph.header().fraction_bits) as f64;
+        let (mut wins, mut variables) = (vec![0u64; self.classes.len()], 0);
+        let has_absent = self.classes.iter().take(graph.header().labels_max as usize).any(Linear::is_absent);
+        for tile in (0..graph.header().tiles).map(TileId).filter(|_| has_absent) {
+            for scores in graph.read(tile)?.own_scores() {
+                let allowed = || (0..scores.len()).filter(|&label| scores[label] != FORBIDDEN);
+                let Some(best) = allowed().max_by_key(|&label| scores[label]) else { continue };
+                let odds =
+                    |label: usize| exp_f32((((scores[label] as f64 - scores[best] as f64) / unit) as f32).max(-30.0));
+                let is_lost = self.classes[best].is_absent() && allowed().any(|label| !self.classes[label].is_absent());
+                wins[best] += u64::from(is_lost && allowed().map(odds).sum::<f32>() < 2.0);
+                variables += 1;
+            }
+        }
+        Ok(wins.iter().position(|&wins| wins > variables / 100))
     }
 
     fn is_sound(&self) -> bool {

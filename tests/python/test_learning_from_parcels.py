@@ -31,3 +31,31 @@ def test_annotations_of_one_class_are_refused():
     with pytest.raises(seamline.BadInput, match="only one class is annotated"):
         seamline.learn(graph, labels=4, threads=2)
     assert seamline.learn(graph, labels=4, trust_input=True, threads=2).report["never_predicted"] == [1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    "code, step, columns", [(-9999, 300, 4), (-3.4e38, 3000, 4), (65535, 300, 1), (-9999, 7, 1), (-9999, 13, 4)]
+)
+def test_a_code_for_missing_features_does_not_drown_the_others(code, step, columns):
+    features = 100 + 10 * FEATURES
+    features[::step, :columns] = code
+    weights = seamline.learn(parcels(features, TRUTH), labels=4, threads=2)
+    assert (seamline.label(parcels(features), weights=weights, threads=2).labels == TRUTH).mean() > 0.94
+
+
+def test_a_feature_that_is_either_0_or_like_a_code_is_still_learned_from():
+    features = np.float32(65535 * np.eye(4)[TRUTH])
+    weights = seamline.learn(parcels(features, TRUTH), labels=4, threads=2)
+    assert (seamline.label(parcels(features), weights=weights, threads=2).labels == TRUTH).all()
+
+
+def test_a_code_among_the_features_of_regions_does_not_flatten_their_strengths():
+    contrast = np.float32(np.diff(TRUTH) != 0)[:, None]
+    contrast[4] = -9999
+
+    def graph(annotations=None):
+        unlinked = seamline.Graph(np.zeros((3000, 4)), features=FEATURES, annotations=annotations)
+        return unlinked.add_potts(PAIRS, 1.0, features=contrast)
+
+    weights = seamline.learn(graph(TRUTH), labels=4, threads=2)
+    assert (seamline.label(graph(), weights=weights, threads=2).labels == TRUTH).mean() > 0.995

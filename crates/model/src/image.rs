@@ -89,6 +89,14 @@ pub trait Image: Send + Sync {
     }
 }
 
+/// Whether a value is one of the usual codes for missing data. It may still be data, if the others are like it.
+#[inline]
+pub fn is_nodata_code(value: f32) -> bool {
+    const SIZES: [f32; 11] =
+        [999.0, 999.9, 9999.0, 9999.9, 32767.0, 32768.0, 65535.0, 99999.0, 999_999.0, 9_999_999.0, 2_147_483_648.0];
+    value.abs() >= SIZES[0] && (value.abs() >= 1e19 || value == u32::MAX as f32 || SIZES.contains(&value.abs()))
+}
+
 /// An image with annotations, to learn from or to be scored against.
 pub trait Scene: Image {
     /// Fills `labels`, `[height][width]`, with the class of each pixel of `rect`, or [`UNLABELED`]. The numbers after

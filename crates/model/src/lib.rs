@@ -37,7 +37,7 @@ pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, EDGE_UNITS_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Planes, Rect, Shape};
 pub use grid::{KNEE, MARKED, OFFSET_BITS, Remainders, SCORE_SHIFT_MAX, STRETCHED_BITS, Side, Steps, TOP};
 pub use grid::{curve, in_offset_units, out_of_reach, planes, power_of_two};
-pub use image::{Image, Pixels, Scene, UNLABELED};
+pub use image::{Image, Pixels, Scene, UNLABELED, is_nodata_code};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Decision, Effort, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
 pub use sample::Sampler;

@@ -13,7 +13,7 @@ use seamline_region_graphs::Marginals;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::origin::Origin;
+use super::origin::{CODED_KEY, Origin};
 use super::packed::Packed;
 use super::weights_file::read_json;
 use crate::goal::complete;
@@ -80,8 +80,8 @@ fn finer_precision(graph: Arc<dyn Graph>, goal: Goal, temperature: f64) -> Resul
 }
 
 /// Refuses a graph that these weights would nearly certainly label wrongly.
-fn check_fit(weights: &GraphWeights, graph: &dyn Graph) -> Result<(), InputError> {
-    weights.check_units(graph)?;
+fn check_fit(weights: &GraphWeights, origin: &Origin, graph: &dyn Graph) -> Result<(), InputError> {
+    weights.check_units(graph, &origin.coded_features())?;
     let Some(label) = weights.vanishing_label(graph)? else { return Ok(()) };
     Err(InputError::Invalid(format!(
         "the scores of {} often favour the label {label}, which would vanish, since it was never annotated; annotate \
@@ -125,9 +125,9 @@ impl GraphModel {
         }
         let mut source = GraphSource::describe(model, options)?;
         let temperature = goal.temperature(settings);
-        if let Some((weights, _)) = weights {
+        if let Some((weights, origin)) = weights {
             if !reading.trust_input {
-                check_fit(&weights, &*source.open()?)?;
+                check_fit(&weights, &origin, &*source.open()?)?;
             }
             return GraphModel::weighted(source, weights, temperature);
         }
@@ -180,7 +180,7 @@ impl GraphModel {
                 source.name
             )));
         }
-        let record = json!({
+        let mut record = json!({
             "source": source.name,
             "variables": source.header.variables,
             "tiles": source.header.tiles,
@@ -188,6 +188,9 @@ impl GraphModel {
             "problem_digest": problem,
             "warm_start": warm.filter(|_| plan.is_warm()).map(|_| digest),
         });
+        if !plan.coded_features.is_empty() {
+            record[CODED_KEY] = json!(plan.coded_features);
+        }
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
         Ok(GraphModel { source, role: Role::Annotated(survey) })
     }

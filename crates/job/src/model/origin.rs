@@ -21,6 +21,11 @@ impl Origin {
         band_orders(&self.0["data"])
     }
 
+    /// The features of a graph that held codes for missing data.
+    pub fn coded_features(&self) -> Vec<usize> {
+        Vec::deserialize(&self.0["data"][CODED_KEY]).unwrap_or_default()
+    }
+
     /// The one of its weights' digests that the file goes by.
     pub fn name(&self, Digests { whole, numbers }: Digests) -> String {
         if self.0["weights_digest"] == numbers.to_string() { numbers } else { whole }.to_string()
@@ -37,6 +42,9 @@ impl Origin {
         (made_from["data"]["problem_digest"] == problem.to_string()).then_some(Warm { weights, has_converged })
     }
 }
+
+/// Where the record of a graph lists its [coded features](Origin::coded_features).
+pub(super) const CODED_KEY: &str = "coded_features";
 
 /// Where the record of the data has the names of the features' bands, and those of the guides'.
 pub(super) const NAMES_KEYS: [&str; 2] = ["band_names", "guide_band_names"];

@@ -1,7 +1,7 @@
 //! What is found out about a graph once, before training, and given to every machine.
 
 use seamline_model::graph::{FORBIDDEN, Graph, Header, Piece, Table};
-use seamline_model::{InputError, Isa, TileId};
+use seamline_model::{InputError, Isa, TileId, is_nodata_code};
 use serde::{Deserialize, Serialize};
 
 use super::sample::Sample;
@@ -31,6 +31,9 @@ pub struct GraphPlan {
     pub class_variables: Vec<u64>,
     /// The regions that lie in more than one tile.
     pub(super) cut_regions: u64,
+    /// The features of variables that hold codes for missing data. Only the survey knows, and the weights record it.
+    #[serde(skip)]
+    pub coded_features: Vec<usize>,
 }
 
 /// What the regions of one kind are like.
@@ -39,8 +42,8 @@ struct Census {
     regions: f64,
     /// The sum of their costs, or of their tables' spans.
     size: f64,
-    /// The least and the greatest value of each feature.
-    ranges: Vec<[f32; 2]>,
+    /// The least and the greatest value of each feature, with and without codes for missing data.
+    ranges: Vec<[[f32; 2]; 2]>,
 }
 
 impl GraphPlan {
@@ -84,8 +87,16 @@ impl GraphPlan {
         let Start { classes: centres, choice, .. } =
             Start::choose(&examples, &AllowedClasses::new(labels, &[]), &[], false, &crate::OneThread, isa);
         let shape = LossShape::of(&examples, labels, isa);
-        let mut plan =
-            GraphPlan { form, is_warm: false, keeps_start: false, centres, shape, class_variables, cut_regions };
+        let mut plan = GraphPlan {
+            form,
+            is_warm: false,
+            keeps_start: false,
+            centres,
+            shape,
+            class_variables,
+            cut_regions,
+            coded_features: sample.coded_features(),
+        };
         let Some(Warm { weights: warm, has_converged }) = warm else { return Ok(plan) };
         GraphPlan::check_start(warm, graph, config)?;
         if *has_converged && warm.has_form_of(&plan.form) {
@@ -188,19 +199,27 @@ impl Census {
         };
         self.regions += 1.0;
         self.size += size as f64 / (1u64 << header.fraction_bits) as f64;
-        self.ranges.resize(header.region_features as usize, [f32::MAX, f32::MIN]);
+        self.ranges.resize(header.region_features as usize, [[f32::MAX, f32::MIN]; 2]);
         let features = &piece.features.regions[region * self.ranges.len()..];
-        self.ranges
-            .iter_mut()
-            .zip(features)
-            .for_each(|(range, &value)| *range = [range[0].min(value), range[1].max(value)]);
+        for ([all, plain], &value) in self.ranges.iter_mut().zip(features) {
+            let widen = |range: &mut [f32; 2]| *range = [range[0].min(value), range[1].max(value)];
+            widen(all);
+            if !is_nodata_code(value) {
+                widen(plain);
+            }
+        }
     }
 
     /// Two ramps for each feature that varies, or else a constant. They start at one nat for the typical table.
     fn terms(self, kind: Kind, header: &Header) -> Vec<Term> {
         let can_vary =
             kind != Kind::Dense || header.largest.regions.saturating_mul(header.largest.table_max) <= ENTRIES_MAX;
-        let varying = (0..).zip(self.ranges).filter(|(_, [least, most])| can_vary && (most - least).is_normal());
+        let real = |[all, plain]: [[f32; 2]; 2]| {
+            if plain[0] < plain[1] && all[1] - all[0] > 2.0 * (plain[1] - plain[0]) { plain } else { all }
+        };
+        let varying = (0..)
+            .zip(self.ranges.into_iter().map(real))
+            .filter(|(_, [least, most])| can_vary && (most - least).is_normal());
         let both = |(feature, [least, most]): (u32, [f32; 2])| {
             [(least, most), (most, least)].map(|(from, to)| Some(Ramp { feature, from, to }))
         };

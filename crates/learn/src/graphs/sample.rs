@@ -1,7 +1,9 @@
 //! The annotated variables, as the optimiser wants to know them before it starts.
 
 use seamline_model::graph::{Header, Piece};
+use seamline_model::is_nodata_code;
 
+use super::weights::standardised;
 use crate::classes::{Examples, RUN_MAX};
 
 /// The most features that are held.
@@ -14,8 +16,35 @@ pub struct Sample {
     class_runs: Vec<u64>,
     /// The annotated variables of each class.
     pub class_variables: Vec<u64>,
-    /// Each feature's mean, and the sum of its squared distances from that, by Welford's rule.
-    moments: Vec<[f64; 2]>,
+    /// Those of all of each feature's values, and of those that are no codes for missing data.
+    moments: Vec<[Moments; 2]>,
+}
+
+/// The mean of some values, and the sum of their squared distances from that, by Welford's rule.
+#[derive(Clone, Copy, Default)]
+struct Moments {
+    count: f64,
+    mean: f64,
+    squares: f64,
+}
+
+impl Moments {
+    fn add(&mut self, value: f32) {
+        let distance = f64::from(value) - self.mean;
+        self.count += 1.0;
+        self.mean += distance / self.count;
+        self.squares += distance * (f64::from(value) - self.mean);
+    }
+
+    /// The inverse of their deviation.
+    fn scale(&self) -> Option<f32> {
+        Some((self.count / self.squares).sqrt() as f32).filter(|scale| scale.is_finite())
+    }
+}
+
+/// Whether a feature varies apart from its codes, and those would more than double its deviation.
+fn is_coded([all, plain]: &[Moments; 2]) -> bool {
+    plain.scale().zip(all.scale()).is_some_and(|(plain, all)| plain > 2.0 * all)
 }
 
 impl Sample {
@@ -25,24 +54,23 @@ impl Sample {
             examples: Examples::new(header.variable_features as usize),
             class_runs: vec![0; labels],
             class_variables: vec![0; labels],
-            moments: vec![[0.0; 2]; header.variable_features as usize],
+            moments: vec![Default::default(); header.variable_features as usize],
         }
     }
 
     pub fn add(&mut self, piece: &Piece) {
         let width = self.moments.len();
         let annotations = &piece.features.annotations;
-        let mut seen = self.class_variables.iter().sum::<u64>() as f64;
         for members in runs(piece) {
             let Some(label) = members.first().map(|&first| annotations[first] as usize) else { continue };
             let Some(count) = self.class_variables.get_mut(label) else { continue };
             let rows = members.iter().map(|&member| &piece.features.variables[member * width..]);
             for features in rows.clone() {
-                seen += 1.0;
-                for ([mean, squares], &value) in self.moments.iter_mut().zip(features) {
-                    let distance = f64::from(value) - *mean;
-                    *mean += distance / seen;
-                    *squares += distance * (f64::from(value) - *mean);
+                for ([all, plain], &value) in self.moments.iter_mut().zip(features) {
+                    all.add(value);
+                    if !is_nodata_code(value) {
+                        plain.add(value);
+                    }
                 }
             }
             *count += members.len() as u64;
@@ -55,16 +83,20 @@ impl Sample {
 
     /// Each feature's mean, and the inverse of its deviation or 0 if it has none.
     pub fn standardise(&self) -> Vec<[f32; 2]> {
-        let count = self.class_variables.iter().sum::<u64>() as f64;
-        let scale = |squares: f64| Some((count / squares).sqrt() as f32).filter(|scale| scale.is_finite());
-        self.moments.iter().map(|&[mean, squares]| [mean as f32, scale(squares).unwrap_or(0.0)]).collect()
+        let chosen = self.moments.iter().map(|both| both[usize::from(is_coded(both))]);
+        chosen.map(|moments| [moments.mean as f32, moments.scale().unwrap_or(0.0)]).collect()
+    }
+
+    /// The features whose codes for missing data are left out of that.
+    pub fn coded_features(&self) -> Vec<usize> {
+        (0..self.moments.len()).filter(|&feature| is_coded(&self.moments[feature])).collect()
     }
 
     /// The examples, with their features standardised.
     pub fn examples(&self, standardise: &[[f32; 2]]) -> Examples {
         let mut examples = self.examples.clone();
-        for (value, [offset, scale]) in examples.values.iter_mut().zip(standardise.iter().cycle()) {
-            *value = (*value - offset) * scale;
+        for (value, &by) in examples.values.iter_mut().zip(standardise.iter().cycle()) {
+            *value = standardised(*value, by);
         }
         examples
     }

@@ -8,16 +8,13 @@ use seamline_model::graph::{
 };
 use seamline_model::{InputError, Isa, TileId};
 
-use super::weights::{GraphWeights, Kind, Term};
+use super::weights::{GraphWeights, Kind, Term, standardised};
 use crate::matrix::{Strided, multiply, padded};
 
 /// Weighted scores count units of 2^-this nats.
 pub const FRACTION_BITS: u32 = 20;
 /// One nat.
 pub const NAT: f64 = (1u64 << FRACTION_BITS) as f64;
-
-/// A standardised feature is held within this many deviations, so that one wild value cannot overflow a score.
-const DEVIATIONS_MAX: f32 = 1e3;
 
 /// Weighted scores are clamped to so many units, which is 2^23 nats.
 const UNITS_MAX: Score = SCORE_MAX / 2;
@@ -119,10 +116,7 @@ impl GraphWeights {
         let mut inputs = Vec::new();
         for variable in 0..piece.own {
             let features = piece.features.variables[variable * width..].iter().zip(&self.standardise);
-            inputs.extend(
-                features
-                    .map(|(value, [offset, scale])| ((value - offset) * scale).clamp(-DEVIATIONS_MAX, DEVIATIONS_MAX)),
-            );
+            inputs.extend(features.map(|(&value, &by)| standardised(value, by)));
             inputs.push(1.0);
         }
         inputs

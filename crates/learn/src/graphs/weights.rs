@@ -2,7 +2,7 @@
 
 use seamline_model::graph::{FORBIDDEN, Graph, Header, Table};
 use seamline_model::math::exp_f32;
-use seamline_model::{InputError, TileId};
+use seamline_model::{InputError, TileId, is_nodata_code};
 use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
@@ -11,6 +11,19 @@ use crate::training::{Digests, digest_of_form};
 use crate::units::{self, Usual};
 
 const FORMAT: &str = "seamline graph weights 1";
+
+/// A standardised feature is held within this many deviations, so that one wild value cannot overflow a score.
+const DEVIATIONS_MAX: f32 = 1e3;
+/// A code for missing data that lies so many deviations out is moved to so many, which is just beyond the real values.
+const CODE_FROM: f32 = 20.0;
+const CODE_TO: f32 = 4.0;
+
+/// A variable's feature as the classes' weights see it.
+pub(super) fn standardised(value: f32, [offset, scale]: [f32; 2]) -> f32 {
+    let deviations = (value - offset) * scale;
+    let most = if deviations.abs() > CODE_FROM && is_nodata_code(value) { CODE_TO } else { DEVIATIONS_MAX };
+    deviations.clamp(-most, most)
+}
 
 /// A model of any region graph with certain features. All scores are in nats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,18 +153,23 @@ impl GraphWeights {
     }
 
     /// Refuses a graph whose variables' features are in other units, going by a few of its tiles. Those of regions can only
-    /// move a strength within its learned range.
-    pub fn check_units(&self, graph: &dyn Graph) -> Result<(), InputError> {
+    /// move a strength within its learned range. The `coded` features had codes for missing data in training too.
+    pub fn check_units(&self, graph: &dyn Graph, coded: &[usize]) -> Result<(), InputError> {
         const TILES: u64 = 8;
         const EXAMPLES_EACH: usize = 512;
         let (name, tiles) = (graph.name(), u64::from(graph.header().tiles));
         self.check(name, graph.header())?;
-        let mut sample = Vec::new();
+        let mut sample: Vec<f32> = Vec::new();
         for i in 0..TILES.min(tiles) {
             let piece = graph.read(TileId((i * tiles / TILES.min(tiles)) as u32))?;
             let rows = piece.features.variables.chunks_exact(self.standardise.len().max(1));
             let stride = rows.len().div_ceil(EXAMPLES_EACH).max(1);
             sample.extend(rows.step_by(stride).flatten());
+        }
+        for (value, (feature, [mean, _])) in sample.iter_mut().zip(self.standardise.iter().enumerate().cycle()) {
+            if is_nodata_code(*value) && coded.contains(&feature) {
+                *value = *mean;
+            }
         }
         let of_variables = |&[mean, scale]: &[f32; 2]| {
             (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale), had_codes: false })

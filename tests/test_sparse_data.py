@@ -135,3 +135,16 @@ def test_nothing_is_learned_from_a_guides_gaps():
     shuffled[35:85, 25:95] = truth[35:85, 25:95][::-1, ::-1]
     first, second = (learn_correction(it, logits, image * ~gap, nodata=0)["digest"] for it in (truth, shuffled))
     assert first == second
+
+
+@pytest.mark.parametrize("kind, code", [("float32", -9999), ("int16", -32768), ("uint16", 65535)])
+def test_an_undeclared_code_for_missing_data_leaves_a_guide_its_contrast(kind, code):
+    truth, logits, image = land()
+    spoilt = image.astype(kind)
+    spoilt[:, 40, 40] = code
+    options = (write("logits.tif", logits), "--scores", "logits", "--guide")
+    clean, spoilt, binary = (
+        run("label", *options, write(f"{number}.tif", guide), "-o", f"{number}.npy")["guide_mean_square"]
+        for number, guide in enumerate([image, spoilt, np.where(truth, code, 0).astype(kind)])
+    )
+    assert spoilt == pytest.approx(clean, rel=0.01) and binary > 1e5

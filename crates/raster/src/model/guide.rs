@@ -6,7 +6,7 @@
 //! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
 
 use seamline_io::memory;
-use seamline_model::{Image, InputError, Pixels, Rect, vectorised};
+use seamline_model::{Image, InputError, Pixels, Rect, is_nodata_code, vectorised};
 use serde::{Deserialize, Serialize};
 
 use super::scale::{WINDOW, sample_contrast};
@@ -51,15 +51,14 @@ impl Guide {
         let readers = (memory::allowance() / 2 / reader_bytes).clamp(1, READERS_MAX);
         let _reservation = memory::reserve(readers * reader_bytes, raster.name())?;
         let sum_in = |&window: &Rect| {
-            let (mut pixels, mut across, mut down) = (Pixels::default(), Vec::new(), Vec::new());
+            let mut pixels = Pixels::default();
             image.read_bands(window, &mut pixels)?;
-            squared_distances(&pixels, 1, &mut across);
-            squared_distances(&pixels, window.width, &mut down);
-            let has_data = |first: usize, step: usize| pixels.valid[first] && pixels.valid[first + step];
-            let across = across.iter().enumerate().filter(|&(i, _)| (i + 1) % window.width != 0 && has_data(i, 1));
-            let down = down.iter().enumerate().filter(|&(i, _)| has_data(i, window.width));
-            let squares = across.chain(down).map(|(_, square)| square).filter(|&&square| square < INFINITE_SQUARE);
-            Ok::<_, InputError>(squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0)))
+            let all = sum_of_squares(&pixels, window.width);
+            let mut has_codes = false;
+            for (at, _) in pixels.values.iter().enumerate().filter(|(_, value)| is_nodata_code(**value)) {
+                (pixels.valid[at % window.area()], has_codes) = (false, true);
+            }
+            Ok::<_, InputError>([all, if has_codes { sum_of_squares(&pixels, window.width) } else { all }])
         };
         // Fresh memory is dear, so blocks that no two windows share are freed as it goes.
         let are_far_apart =
@@ -73,9 +72,12 @@ impl Guide {
                 sums.extend(side_by_side(some, readers as usize, sum_in)?);
                 image.forget_blocks();
             }
-            Ok((sums.iter().filter(|(sum, _)| *sum > 0.0).count(), sums))
+            Ok((sums.iter().filter(|[(sum, _), _]| *sum > 0.0).count(), sums))
         })?;
-        let (sum, count) = sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it.0, all.1 + it.1));
+        let total = |kind: usize| sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it[kind].0, all.1 + it[kind].1));
+        // A code for missing data that the file does not declare must not drown the real contrast, if there is any.
+        let [all, plain] = [0, 1].map(total);
+        let (sum, count) = if plain.0 > 0.0 && all.0 > 2.0 * plain.0 { plain } else { all };
         // Where no window has any contrast, any difference is an edge.
         Ok(Guide {
             raster,
@@ -116,6 +118,18 @@ impl Guide {
         }
         Ok(())
     }
+}
+
+/// The sum of `d^2` over the pairs of neighbours that have data, and their number.
+fn sum_of_squares(pixels: &Pixels, width: usize) -> (f64, f64) {
+    let (mut across, mut down) = (Vec::new(), Vec::new());
+    squared_distances(pixels, 1, &mut across);
+    squared_distances(pixels, width, &mut down);
+    let has_data = |first: usize, step: usize| pixels.valid[first] && pixels.valid[first + step];
+    let across = across.iter().enumerate().filter(|&(i, _)| (i + 1) % width != 0 && has_data(i, 1));
+    let down = down.iter().enumerate().filter(|&(i, _)| has_data(i, width));
+    let squares = across.chain(down).map(|(_, square)| square).filter(|&&square| square < INFINITE_SQUARE);
+    squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0))
 }
 
 /// Fills the edges of `rect` from the strengths between each pixel of `rim` and those to its right and below it.

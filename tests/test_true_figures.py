@@ -1,5 +1,8 @@
 """Beliefs, confidences and digests are those of the user's model, and show nothing of the solver's own steps."""
 
+import json
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -74,3 +77,15 @@ def test_a_class_without_annotations_does_not_vanish_in_silence():
     run("label", scores, *options, "--trust-input")
     logits[3] -= 9
     run("label", write("without.tif", rasters.softmax(logits)), *options)
+
+
+def test_a_truths_255_is_a_class_if_the_map_names_it():
+    truth, logits, _ = land(side=64)
+    classes = [{"name": f"class {code}", "value": code} for code in (0, 128, 255)]
+    Path("legend.json").write_text(json.dumps({"classes": classes}))
+    options = ("--scores", "logits", "--smoothing", 0, "--legend", "legend.json")
+    run("label", write("logits.tif", logits), *options, "-o", "map.tif")
+    codes, is_right = np.uint8([0, 128, 255])[truth], logits.argmax(0) == truth
+    assert run("evaluate", "map.tif", write("bare.tif", codes))["accuracy"] == pytest.approx(is_right.mean())
+    declared = run("evaluate", "map.tif", write("declared.tif", codes, nodata=255))
+    assert declared["accuracy"] == pytest.approx(is_right[truth < 2].mean())

@@ -54,6 +54,10 @@ pub fn evaluate(
         let mut truth = ClassMap::open(&truth, &classes)?;
         // A map that has data everywhere declares no nodata value.
         map.is_wide |= truth.is_wide;
+        // A truth's own name for 255 is often such as "void", so only the map's counts.
+        if names_255(map.file)? {
+            (map.is_wide, truth.is_wide) = (true, true);
+        }
         count_map(&mut map, &mut truth, threads, &mut counts)?;
         with_bare_255 = with_bare_255.or(truth.has_bare_255.into_inner().then(|| truth.image.name().to_owned()));
     }
@@ -71,6 +75,13 @@ pub fn evaluate(
              meant, give --trust-input, or else write the second class with its code in the map, such as 1"
         ))),
     }
+}
+
+/// Whether a file says that 255 is one of its classes.
+fn names_255(file: &ImageFile) -> Result<bool, InputError> {
+    let Some(raster) = file.raster() else { return Ok(false) };
+    let is_named = raster.class_names()?.iter().any(|(code, _)| *code == u16::from(UNLABELED));
+    Ok(is_named && !raster.has_nodata_value(UNLABELED.into())?)
 }
 
 fn count_map(map: &mut ClassMap, truth: &mut ClassMap, threads: usize, counts: &mut Counts) -> Result<(), InputError> {

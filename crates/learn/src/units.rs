@@ -3,7 +3,7 @@
 //! It goes only by each band's mean and deviation, which weights of every release have. Other ground or another season
 //! moves a band by a few times its size, and snow by ten; other units move it by 39 (bytes and reflectances) or more.
 
-use seamline_model::InputError;
+use seamline_model::{InputError, is_nodata_code};
 
 /// A value is far too large at so many times its band's usual size, or at so many deviations from its mean.
 const SIZES_MAX: f64 = 15.0;
@@ -98,6 +98,54 @@ pub fn check(name: &str, sample: &[f32], usual: &[Option<Usual>]) -> Result<(), 
          weights for these. If it is right as it is, give --trust-input",
         band + 1
     )))
+}
+
+/// What a sample shows of the units of one scene's band.
+#[derive(Clone, Copy)]
+pub struct Size {
+    /// The median size of its values, apart from zeros and codes for missing data.
+    median: f32,
+    most: f32,
+    is_whole: bool,
+}
+
+impl Size {
+    /// `None` if the values show nothing, since they are few or all alike.
+    pub fn of(values: impl Iterator<Item = f32>) -> Option<Size> {
+        let mut sizes: Vec<f32> = values.filter(|&it| it != 0.0 && !is_nodata_code(it)).map(f32::abs).collect();
+        sizes.sort_unstable_by(f32::total_cmp);
+        let (least, most, is_whole) = (*sizes.first()?, *sizes.last()?, sizes.iter().all(|it| it.fract() == 0.0));
+        (sizes.len() >= EXAMPLES_MIN && least < most).then(|| Size { median: sizes[sizes.len() / 2], most, is_whole })
+    }
+
+    fn is_far_below(self, other: Size) -> bool {
+        f64::from(self.median) < SIZE_MIN * f64::from(other.median)
+    }
+}
+
+/// Refuses scenes, each with its name and the sizes of its bands, that fall into groups with different units. One band
+/// may rightly differ much, as heights do. So either three or more all do, or fractions of 1 stand against whole numbers.
+pub fn check_alike(scenes: &[(&str, Vec<Option<Size>>)]) -> Result<(), InputError> {
+    for band in 0..scenes.iter().map(|(_, sizes)| sizes.len()).min().unwrap_or(0) {
+        let mut sorted: Vec<_> = scenes.iter().filter_map(|(name, sizes)| Some((sizes[band]?, name, sizes))).collect();
+        sorted.sort_by(|a, b| a.0.median.total_cmp(&b.0.median));
+        for (&(small, one, smalls), &(large, other, larges)) in sorted.iter().zip(sorted.iter().skip(1)) {
+            let pairs = || smalls.iter().zip(larges).filter_map(|(small, large)| small.zip(*large));
+            let are_all_apart = || pairs().count() > 2 && pairs().all(|(small, large)| small.is_far_below(large));
+            let is_rescaled = small.most < 2.0 && !small.is_whole && large.is_whole && large.median > 10.0;
+            if small.is_far_below(large) && (is_rescaled || are_all_apart()) {
+                return Err(InputError::Invalid(format!(
+                    "{one} and {other} seem to be in different units: band {} is usually about {} in the one, and {} \
+                     in the other; convert all scenes to the same units. If they are right as they are, give \
+                     --trust-input",
+                    band + 1,
+                    small.median,
+                    large.median
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

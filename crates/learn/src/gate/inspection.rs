@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use seamline_model::{Image, InputError, Isa, Pixels, Rect, Sampler};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect, Sampler, Scene};
 
 use super::Gate;
 use super::texture::{CELL, cells_of};
 use super::tone::{Look, WrongTones};
 use crate::features::{Band, Recipe};
-use crate::units::{self, Usual};
+use crate::units::{self, Size, Usual};
+use crate::workers::{self, Workers};
 
 /// The sample has windows of this side. A small image is covered whole.
 const WINDOW: usize = 32;
@@ -89,6 +90,27 @@ impl Recipe {
             check_units(image, area, &self.bands)?;
         }
         image.guide().map_or(Ok(()), |guide| check_units(&*guide, area, &self.guide))
+    }
+
+    /// Refuses scenes whose features or guides are in different units, since one recipe is to fit them all.
+    pub fn check_same_units(
+        scenes: &[Arc<dyn Scene>],
+        holds_scores: bool,
+        workers: &dyn Workers,
+    ) -> Result<(), InputError> {
+        let sizes = |image: &Arc<dyn Image>| {
+            let windows = sample(&**image, image.extent(), false)?;
+            let of_band = |band| Size::of(windows.iter().flat_map(|it| &it.pixels).map(|(_, pixel)| pixel[band]));
+            Ok::<_, InputError>((0..image.bands() - image.guide_bands()).map(of_band).collect())
+        };
+        let features = scenes.iter().filter(|_| !holds_scores).map(|scene| scene.clone() as Arc<dyn Image>).collect();
+        let guides: Vec<_> = scenes.iter().filter_map(|scene| scene.guide()).collect();
+        for images in [features, guides].iter().filter(|images| images.len() > 1) {
+            let named =
+                images.iter().zip(workers::map(workers, images, sizes)).map(|(image, it)| Ok((image.name(), it?)));
+            units::check_alike(&named.collect::<Result<Vec<_>, InputError>>()?)?;
+        }
+        Ok(())
     }
 
     /// A class that `is_absent` from some weights, although an area of these features is a network's probabilities

@@ -1,0 +1,49 @@
+"""Scenes and networks that do not belong together."""
+
+import subprocess
+
+import numpy as np
+import pytest
+
+import jobs
+from lands import land, run, write
+
+pytestmark = pytest.mark.usefixtures("in_a_new_folder")
+
+LEARN = ("learn", "scenes", "--labels", 3, "--max-rounds", 1, "-o", "weights.json")
+
+
+def refusal(*words):
+    done = subprocess.run(jobs.command(*words), capture_output=True, text=True)
+    assert done.returncode == 2, done.stderr
+    return done.stderr
+
+
+def write_scenes(role, first, second):
+    for seed, convert in enumerate([first, second]):
+        truth, logits, image = land(seed, side=64)
+        write(f"scenes/{seed}/annotations.tif", truth)
+        write(f"scenes/{seed}/features.tif", logits)
+        write(f"scenes/{seed}/{role}.tif", np.float32(convert(np.float32(image))))
+
+
+@pytest.mark.parametrize("role", ["features", "guide"])
+@pytest.mark.parametrize("factors", [[1 / 255] * 3, [39] * 3, [257] * 3, [1, 1, 1 / 255]])
+def test_scenes_in_different_units_are_refused(role, factors):
+    write_scenes(role, lambda image: image, lambda image: image * np.array(factors)[:, None, None])
+    assert "different units" in refusal(*LEARN)
+    assert run(*LEARN, "--trust-input")["scenes"] == 2
+
+
+def with_a_collar(image):
+    return np.where(np.arange(64) < 48, -9999, image)
+
+
+@pytest.mark.parametrize(
+    "second",
+    [lambda image: 12 * image, lambda image: image * np.array([1, 1, 200])[:, None, None], with_a_collar, np.zeros_like],
+    ids=["snow", "heights", "collar", "black"],
+)
+def test_scenes_of_other_ground_are_not(second):
+    write_scenes("features", lambda image: image, second)
+    assert run(*LEARN)["scenes"] == 2

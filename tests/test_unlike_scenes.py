@@ -1,9 +1,12 @@
 """Scenes and networks that do not belong together."""
 
+import json
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
+import rasterio
 
 import jobs
 from lands import land, run, write
@@ -47,3 +50,25 @@ def with_a_collar(image):
 def test_scenes_of_other_ground_are_not(second):
     write_scenes("features", lambda image: image, second)
     assert run(*LEARN)["scenes"] == 2
+
+
+def test_weights_refuse_a_network_in_which_one_class_is_replaced():
+    truth, logits, _ = land(side=64)
+
+    def named(*names):
+        with rasterio.open(write(f"{names[2]}.tif", logits), "r+") as file:
+            file.descriptions = names
+        return f"{names[2]}.tif"
+
+    scene = (named("water", "trees", "urban"), "--annotations", write("truth.tif", truth))
+    run("learn", *scene, "--scores", "logits", "-o", "weights.json")
+    options = ("--weights", "weights.json", "-o", "map.npy", "--overwrite")
+    assert '"ice"' in refusal("label", named("water", "trees", "ice"), *options)
+    Path("legend.json").write_text(json.dumps({"classes": [{"name": it} for it in ("water", "trees", "built")]}))
+    sound = [
+        [named("water", "trees", "built"), "--legend", "legend.json"],
+        [named("p_water", "p_trees", "p_Urban")],
+        [named("eau", "arbres", "ville")],
+        ["ice.tif", "--trust-input"],
+    ]
+    assert len({run("label", *model, *options)["digest"] for model in sound}) == 1

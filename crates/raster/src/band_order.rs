@@ -1,6 +1,6 @@
 //! Bands are taken by their order. Their names can show that two rasters disagree on it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use crate::class_names::{plain, spellings};
@@ -36,5 +36,13 @@ impl BandOrder {
             }
         }
         Ok(())
+    }
+
+    /// The bands that have a new name, although others of them keep the one that they had. If none does, they are only
+    /// named in another way.
+    pub(crate) fn replaced(&self, names: &[String]) -> Vec<usize> {
+        let is_kept = |all: &BTreeSet<String>| all.iter().any(|it| self.places.contains_key(&(it.clone(), 0)));
+        let are_kept: Vec<bool> = spellings(names).iter().map(is_kept).collect();
+        (0..names.len()).filter(|&band| !are_kept[band] && are_kept.contains(&true)).collect()
     }
 }

@@ -14,9 +14,9 @@ use seamline_model::{Image, InputError, Scene};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::class_names::ClassNames;
+use crate::class_names::{ClassNames, plain, spellings};
 use crate::model::network::{self, Filter, Network};
-use crate::{BandOrder, Inputs, Raster, ScoreKind, ScoreRecipe, side_by_side};
+use crate::{BandOrder, Inputs, Legend, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// So many levels of folders below the scenes' own are searched for scenes that would be left out.
@@ -240,6 +240,22 @@ impl FeatureFiles {
     /// Refuses them if a band has a name that was seen in another place. The features have one order, and the guide the other.
     pub fn check_band_orders(&self, orders: &mut [BandOrder; 2]) -> Result<(), InputError> {
         self.files().zip(orders).try_for_each(|(file, order)| file.check_band_order(order))
+    }
+
+    /// Refuses a network's scores in which another class has taken the place of one that weights have `learned` from,
+    /// unless their legend has the new name there.
+    pub fn check_same_classes(&self, learned: &BandOrder, legend: &Legend) -> Result<(), InputError> {
+        let names = if self.scores.is_some() { self.features.band_names() } else { &[] };
+        let is_new =
+            |&band: &usize| !legend.names().nth(band).is_some_and(|it| spellings(names)[band].contains(&plain(it)));
+        let Some(band) = learned.replaced(names).into_iter().find(is_new) else { return Ok(()) };
+        Err(InputError::Invalid(format!(
+            "band {} of {} is called {:?}, but the weights were learned from another class there; learn again from \
+             this network's scores. If only the name is new, give a --legend that has it, or --trust-input",
+            band + 1,
+            self.features.name(),
+            names[band]
+        )))
     }
 
     /// Opens them as one image, if they are still what was described.

@@ -1,6 +1,7 @@
 """Scenes and networks that do not belong together."""
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -72,3 +73,16 @@ def test_weights_refuse_a_network_in_which_one_class_is_replaced():
         ["ice.tif", "--trust-input"],
     ]
     assert len({run("label", *model, *options)["digest"] for model in sound}) == 1
+
+
+@pytest.mark.parametrize("ending", ["geojson", "gpkg", "dbf"])
+def test_polygons_that_were_edited_after_their_raster_are_not_passed_over(ending):
+    write_scenes("features", lambda image: image, lambda image: image)
+    polygons, made = Path(f"scenes/1/annotations.{ending}"), Path("scenes/1/annotations.tif").stat().st_mtime
+    polygons.write_text("{}")
+    for seconds in -3600, 5:
+        os.utime(polygons, (made + seconds,) * 2)
+        assert run(*LEARN, "--overwrite")["scenes"] == 2
+    os.utime(polygons, (made + 3600,) * 2)
+    assert f"annotations.{ending}" in refusal(*LEARN, "--overwrite")
+    assert run(*LEARN, "--overwrite", "--trust-input")["scenes"] == 2

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import rasterio
 
 import rasters
 from lands import land, run, write
@@ -89,3 +90,36 @@ def test_a_truths_255_is_a_class_if_the_map_names_it():
     assert run("evaluate", "map.tif", write("bare.tif", codes))["accuracy"] == pytest.approx(is_right.mean())
     declared = run("evaluate", "map.tif", write("declared.tif", codes, nodata=255))
     assert declared["accuracy"] == pytest.approx(is_right[truth < 2].mean())
+
+
+def with_codes(*codes):
+    classes = [{"name": f"class {index}", "value": code} for index, code in enumerate(codes)]
+    Path("legend.json").write_text(json.dumps({"classes": classes}))
+    return "scores.tif", "--scores", "logits", "--legend", "legend.json", "--smoothing", 0, "--tile", 24
+
+
+@pytest.mark.parametrize(
+    "goal, key",
+    [(["label"], "digest"), (["label", "--min-area", 4], "written_digest"), (["marginals", "--top", 1], "digest")],
+)
+def test_the_codes_of_the_classes_count_in_the_digest(goal, key):
+    write("scores.tif", land(side=48)[1])
+    legends = [(0, 1, 2), (1, 0, 2), (10, 20, 300)]
+    digests = [run(*goal, *with_codes(*codes), "-o", f"{codes[0]}.tif")[key] for codes in legends]
+    plain = run(*goal, "scores.tif", "--scores", "logits", "--smoothing", 0, "--tile", 24, "-o", "plain.tif")[key]
+    assert len(set(digests)) == 3 and digests[0] == plain
+
+
+def test_updates_of_a_map_with_codes_have_the_digests_of_their_maps():
+    logits, model = land(side=96)[1], with_codes(10, 20, 30)
+    write("scores.tif", logits)
+    last = run("label", *model, "-o", "map.tif")
+    for step in 1, 2:
+        logits[step, :10, :10] += 10 * step
+        write("scores.tif", logits)
+        # A map that has been touched is checked against its proof, pixel by pixel.
+        with rasterio.open("map.tif", "r+", IGNORE_COG_LAYOUT_BREAK="YES") as file:
+            file.update_tags(NOTE=step)
+        updated, fresh = run("label", *model, "-o", "map.tif", "--update"), run("label", *model, "-o", f"{step}.tif")
+        assert (updated["update"]["parent_digest"], updated["digest"]) == (last["digest"], fresh["digest"])
+        last = updated

@@ -1,6 +1,7 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
 use seamline_io::memory::Admitted;
+use seamline_model::report::Digest;
 use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn, curve};
 use seamline_raster::{Visit, cache};
 use serde_json::{Map, Value};
@@ -17,6 +18,8 @@ pub(crate) struct Sourced {
     pub units: Option<Units>,
     /// See [`About::is_read_as_float32`]. No bound allows for that rounding, so every report names it.
     pub is_read_as_float32: bool,
+    /// That of the codes which the result has in the place of its labels, if they differ.
+    pub codes_digest: Option<Digest>,
     /// See [`About::findings`].
     pub findings: Map<String, Value>,
     /// The memory that reading the model takes on each thread.
@@ -66,12 +69,33 @@ impl Units {
     }
 }
 
+/// Where a report says what its digests have for the classes' codes. That of an earlier release has nothing for them.
+pub(crate) const CODES_DIGEST: &str = "codes_digest";
+
 impl Sourced {
+    /// See [`Sourced::codes_digest`].
+    pub fn digest_of_codes(about: &About, task: &Task) -> Option<Digest> {
+        let (labels, table) = (about.shape()?.labels, about.map.legend.code_table());
+        let codes = || (0..=u8::MAX).take(labels).map(|label| table.code(label));
+        let are_shown = (task.label_config().is_some() || task.top().is_some()) && codes().ne(0..labels as u16);
+        are_shown.then(|| Digest::of(b"codes", &Vec::from_iter(codes().flat_map(u16::to_le_bytes))))
+    }
+
     /// Puts a report in the user's units, and names the engine. A result's provenance is taken from its report.
     fn complete(&self, report: String) -> String {
         let mut event: Value = serde_json::from_str(&report).expect("the controller writes JSON");
         if let Some(units) = &self.units {
             units.restore(&mut event);
+        }
+        if let Some(of_codes) = self.codes_digest.filter(|_| event["digest"].is_string()) {
+            for path in ["/digest", "/written_digest", "/update/parent_digest"] {
+                if let Some(value) = event.pointer_mut(path)
+                    && let Some(digest) = value.as_str().and_then(Digest::parse)
+                {
+                    *value = digest.merge(of_codes).to_string().into();
+                }
+            }
+            event[CODES_DIGEST] = of_codes.to_string().into();
         }
         if self.is_read_as_float32 {
             event["read_as"] = "float32".into();

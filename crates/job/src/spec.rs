@@ -276,6 +276,7 @@ impl Spec {
             program,
             units,
             is_read_as_float32,
+            codes_digest: Sourced::digest_of_codes(&about, &self.task),
             findings: about.findings(),
             reading_bytes,
             cache_bytes,

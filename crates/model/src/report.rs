@@ -84,6 +84,17 @@ impl Digest {
         Digest([0, 1].map(|i| u128::from_le_bytes(halves[i])))
     }
 
+    /// The one that a report shows as this text.
+    pub fn parse(text: &str) -> Option<Digest> {
+        let half = |start| u128::from_str_radix(text.get(start..start + 32)?, 16).ok();
+        Some(Digest([half(0)?, half(32)?]))
+    }
+
+    /// The inverse of [`Digest::merge`].
+    pub fn without(self, other: Digest) -> Digest {
+        self.merge(Digest(other.0.map(u128::wrapping_neg)))
+    }
+
     /// Of both.
     pub fn merge(self, other: Digest) -> Digest {
         Digest([0, 1].map(|i| self.0[i].wrapping_add(other.0[i])))

@@ -101,7 +101,10 @@ impl Index {
     pub fn finish(mut self, report: &Value, layers: Option<Inventory>) -> (String, Bytes) {
         self.status = Status::deserialize(&report["status"]).ok();
         let keys = ["digest", if self.map.min_pixels.is_empty() { "digest" } else { "written_digest" }];
-        self.digests = keys.map(|key| report[key].as_str().unwrap_or_default().into());
+        // A proof is about the labels, whatever their codes.
+        let digest = |key: &str| report[key].as_str().and_then(Digest::parse);
+        let of_codes = digest(crate::sourced::CODES_DIGEST).unwrap_or_default();
+        self.digests = keys.map(|key| digest(key).map_or(String::new(), |it| it.without(of_codes).to_string()));
         let layers = layers.and_then(Inventory::wait);
         let text = zstd::encode_all(&serde_json::to_vec(&self).expect("it is JSON")[..], 9).expect("there is memory");
         let body = postcard::to_stdvec(&(Bytes::from(text), layers)).expect("it is plain data");
@@ -110,8 +113,7 @@ impl Index {
 
     /// `None` if the map was fetched before its small patches were merged.
     pub fn digests(&self) -> Option<[Digest; 2]> {
-        let half = |text: &str, start| u128::from_str_radix(text.get(start..start + 32)?, 16).ok();
-        let [proved, written] = self.digests.each_ref().map(|text| Some(Digest([half(text, 0)?, half(text, 32)?])));
+        let [proved, written] = self.digests.each_ref().map(|text| Digest::parse(text));
         Some([proved?, written?])
     }
 

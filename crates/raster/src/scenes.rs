@@ -300,7 +300,9 @@ impl FeatureFiles {
         }
         guide.iter().try_for_each(|guide| features.check_same_grid(guide))?;
         let rasters = guide.iter().chain([&features]).filter_map(ImageFile::raster);
-        rasters.filter(|_| !reading.is_trusted).try_for_each(Raster::check_alpha)?;
+        rasters
+            .filter(|_| !reading.is_trusted)
+            .try_for_each(|it| it.check_palette().and_then(|()| it.check_alpha()))?;
         let guide = guide.map(ImageFile::into_image).transpose()?;
         let Some(ScoreRecipe { kind, is_filtered }) = reading.scores else {
             return Ok(FeatureFiles { features: features.into_image()?, guide, scores: None, filter: None });

@@ -17,6 +17,9 @@ pub struct Doubts {
     pub(crate) may_have_classes_last: bool,
     /// Whether it has a palette, names for its values or fewer than 8 bits, as a map of classes has.
     pub(crate) may_hold_codes: bool,
+    /// Whether it, or one of its files, has a palette in which [neighbouring values are not alike](is_unordered).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_unordered_palette: bool,
     /// What it calls those values. A legend may code the same classes otherwise.
     #[serde(skip_serializing_if = "ClassNames::is_empty")]
     pub(crate) classes: ClassNames,
@@ -59,10 +62,34 @@ pub(super) fn names_its_values(band: roxmltree::Node) -> bool {
     band.children().any(|node| ["ColorTable", "CategoryNames"].into_iter().any(|name| node.has_tag_name(name)))
 }
 
+/// Whether a palette of these reds, greens and blues jumps about, as a photograph's does. A ramp for heights does not,
+/// and a few classes have too few colours.
+pub(super) fn is_unordered(palette: &[[u8; 3]]) -> bool {
+    const JUMP: u32 = 32;
+    const JUMPS_MAX: usize = 9;
+    let distance = |pair: &[[u8; 3]]| (0..3).map(|i| u32::from(pair[0][i].abs_diff(pair[1][i]))).sum::<u32>();
+    palette.windows(2).filter(|pair| distance(pair) > JUMP).count() > JUMPS_MAX
+}
+
+/// The same for a node of GDAL's XML, if that is a palette.
+pub(super) fn is_unordered_table(node: roxmltree::Node) -> bool {
+    let colour = |entry: roxmltree::Node| {
+        ["c1", "c2", "c3"].map(|it| entry.attribute(it)?.parse().ok()).map(|it| it.unwrap_or(0))
+    };
+    node.has_tag_name("ColorTable")
+        && is_unordered(&Vec::from_iter(node.children().filter(|it| it.is_element()).map(colour)))
+}
+
 impl Doubts {
     /// Those that count for a mosaic's version. The others follow from its files, whose versions count anyway.
     pub(crate) fn of_its_own(self) -> Doubts {
-        Doubts { other_names: Vec::new(), masks_by_a_band: false, has_yielding_files: false, ..self }
+        Doubts {
+            other_names: Vec::new(),
+            masks_by_a_band: false,
+            has_unordered_palette: false,
+            has_yielding_files: false,
+            ..self
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -21,6 +21,8 @@ pub(super) enum Mistake {
     LabelsAsProbability,
     /// One band of bytes that could be any of those, or a rare class.
     NoScale,
+    /// One band of places in a palette, taken for an image.
+    IndicesAsImage,
     AlphaAsClass,
     BandAsAlpha,
     /// Some pixels have this value in every band.
@@ -64,6 +66,10 @@ impl Mistake {
                     "make 0.1 and 0.9 of those, which smoothing can overrule,{}",
                     translate("-a_scale 0.8 -a_offset 0.1")
                 ),
+            ),
+            Mistake::IndicesAsImage => (
+                "its values are only places in a palette, and would be read instead of its colours".into(),
+                format!("expand it to those colours{}", translate("-expand rgb")),
             ),
             Mistake::CodesAsProbability => (
                 "it has a palette, named values or fewer than 8 bits, and as a probability out of 255 it never reaches a half".into(),

@@ -47,6 +47,13 @@ impl Raster {
         self.judge(alpha::of_mask(self)?)
     }
 
+    /// Refuses an image whose numbers mean nothing without its palette. Those of a map that names its classes do.
+    pub fn check_palette(&self) -> Result<(), InputError> {
+        let doubts = &self.header.doubts;
+        let is_indexed = self.header.bands == 1 && doubts.has_unordered_palette && doubts.classes.is_empty();
+        if is_indexed { Err(self.refusal(Mistake::IndicesAsImage)) } else { Ok(()) }
+    }
+
     /// Refuses a raster whose map would lose its place, or whose data would be taken for holes.
     pub fn check_look(&self) -> Result<(), InputError> {
         if let Some(why) = self.header.doubts.unplaced {

@@ -21,6 +21,7 @@ pub(super) struct Naming {
     bands: Vec<String>,
     classes: ClassNames,
     masks_by_a_band: bool,
+    has_unordered_palette: bool,
 }
 
 /// Keeps each naming once, since a mosaic may have a million files.
@@ -33,6 +34,7 @@ impl Namings {
             bands: file.doubts.other_names.first().unwrap_or(&file.names).clone(),
             classes: file.doubts.classes.clone(),
             masks_by_a_band: file.doubts.masks_by_a_band,
+            has_unordered_palette: file.doubts.has_unordered_palette,
         });
         let mut known = self.0.lock().unwrap();
         known.insert(naming.clone());
@@ -47,6 +49,7 @@ pub(super) fn settle(plan: &mut Plan, files: &[(usize, Arc<Naming>)]) -> Result<
     let files = || files.iter().map(|(number, naming)| (&plan.pieces[*number], &**naming));
     let header = &mut plan.header;
     header.doubts.masks_by_a_band |= files().any(|(_, naming)| naming.masks_by_a_band);
+    header.doubts.has_unordered_palette |= files().any(|(_, naming)| naming.has_unordered_palette);
     if header.bands == 1 {
         let classes = classes_of(files())?;
         if header.doubts.classes.is_empty() {

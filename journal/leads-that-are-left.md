@@ -15,6 +15,9 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Inputs and learning
 
+- A wild value that is no usual code for missing data still sets the scale of a guide, or of a graph's feature.
+- The nightly script does not notice a held-out scene whose polygons are newer than its raster.
+- On Dubai, `learn --scores` now has a boundary F-score of 0.575 and a road IoU of 0.429, where 0.588 and 0.435 had been published. Both miss the bars of `benches/learning_maps.py`.
 - Joining band 1 of one file to band 2 of another in xarray takes the first's names.
 - A file's mask is lost after `astype`, which leaves no trace of the file. One case each of int8 beside int32 in a mosaic, EPSG:4979, names in Latin-1 and infinite logits gave the right labels. Sliver polygons were not tried.
 - Of two byte classes of 0 and 255, the second tagged as alpha, one becomes holes.

@@ -48,6 +48,7 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Format | An output's log has format 3, and [an expired version is looked at again](when-a-version-expires.md) before it is deleted. A killed writer's version takes room for two runs | Not measured |
 | Format | A Zarr on a disk [has twice the files](replacing-a-zarr.md) once its classes or its grid have changed. A store that ignores conditions takes a Zarr's name [only once](bugs/Z6-late-put-gives-old-class-names.md) | Not measured |
 | Speed | A cluster keeps [ballast in its store](bugs/K8-R3-a-full-store-cannot-be-freed.md), and its leader [reads the backup in turns](bugs/damage-to-the-backup-lasted.md) | 2 MiB and the backup's size; at most 32 KiB a second |
+| Speed | An upload with `--previous` is [up to twice as large](bugs/L211-confidence-under-an-earlier-map.md). Under weights or the filter, logits are [copied once more](bugs/L206-weights-give-a-class-that-is-ruled-out.md), and an update [reads further](bugs/L215-the-filter-reaches-beyond-an-update.md). Each scene is [sampled once more](bugs/L224-scenes-in-mixed-units.md) | Not measured |
 | Speed | A stuck tile with many labels [takes longer for each round](bugs/L14-a-row-that-stalled.md) | Not measured |
 | Availability | A recovery waits for the operator if [a survivor's disk cannot be read](bugs/Q21-a-survivor-that-could-not-be-read.md) or [the backup is damaged](bugs/K11-a-recovery-passed-over-a-damaged-backup.md). Restoring etcd key by key [always needs a recovery](bugs/O11-a-leader-in-the-middle-of-a-restore.md) | Not measured |
 | Availability | An automatic recovery [waits for a damaged backup](bugs/an-automatic-recovery-passed-over-a-damaged-backup.md), and [does not begin without the arbiter](bugs/Z22-automatic-recovery-binds-another-store.md) | Not measured |

@@ -45,7 +45,12 @@ def with_a_collar(image):
 
 @pytest.mark.parametrize(
     "second",
-    [lambda image: 12 * image, lambda image: image * np.array([1, 1, 200])[:, None, None], with_a_collar, np.zeros_like],
+    [
+        lambda image: 12 * image,
+        lambda image: image * np.array([1, 1, 200])[:, None, None],
+        with_a_collar,
+        np.zeros_like,
+    ],
     ids=["snow", "heights", "collar", "black"],
 )
 def test_scenes_of_other_ground_are_not(second):

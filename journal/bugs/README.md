@@ -323,9 +323,21 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [L203. Learning dropped the names of a network's bands](L203-learning-drops-the-names-of-the-bands.md)
 - [L204. No data counted in the patches](L204-patches-count-pixels-without-data.md)
 - [L205: Tiles sleep through their turns, so one crash fails `learn` or changes its weights](L205-tiles-sleep-through-their-turns.md)
+- [Weights gave pixels a class that was ruled out](L206-weights-give-a-class-that-is-ruled-out.md)
 - [A reference point that named a group counted as a mistake](L207-a-reference-point-with-a-group.md)
+- [A guide with a palette was read as its indices](L209-a-guide-with-a-palette.md)
+- [The manual said that predict applies no scale](L210-predict-scales-the-image.md)
+- [Under an earlier map, the confidence was high where that had overruled the network](L211-confidence-under-an-earlier-map.md)
 - [The nightly script gave the network the legend's biases](L212-the-nightly-network-has-the-legends-bias.md)
+- [A class that was never annotated vanished from a graph](L213-a-class-vanishes-from-a-graph.md)
+- [A few parcels of -9999 made a graph's weights useless](L214-one-parcel-of-minus-9999.md)
 - [The filter reached further than an update looked](L215-the-filter-reaches-beyond-an-update.md)
+- [One undeclared -9999 wiped out a guide's contrast](L221-one-pixel-of-minus-9999-in-a-guide.md)
+- [A scene's raster of annotations hid its polygons](L222-a-raster-hides-later-polygons.md)
+- [Evaluate dropped a class of 255 that the map named](L223-a-truths-255-that-the-map-names.md)
+- [Learning took scenes in mixed units](L224-scenes-in-mixed-units.md)
+- [Maps with different codes had one digest](L225-one-digest-for-two-sets-of-codes.md)
+- [Weights took a network in which one class was replaced](L226-a-band-renamed-to-another-class.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
 - [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)

@@ -329,3 +329,10 @@ fn a_node_frees_its_memory_after_lossy_links() {
         run(seed, Detail::Silent, None).unwrap();
     }
 }
+
+// known_bug("K301")
+#[test]
+#[should_panic(expected = "clients wait in vain")]
+fn an_earlier_round_can_be_fetched_after_the_store_has_lost_an_object() {
+    run(32_420_023_257, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
+}

@@ -90,14 +90,22 @@ class OldCluster(rig.Cluster):
         assert (jobs.load(self.folder.parent / "new.npy") == jobs.label("mosaic:64x64").labels).all()
 
 
+@contextlib.contextmanager
+def reserved(release, part):
+    """A stored cluster has its addresses, so only one test on a machine can run it at a time."""
+    with Path(tempfile.gettempdir(), f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock").open(
+        "a"
+    ) as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
 @pytest.fixture
 def unpack(release, tmp_path):
-    """A stored cluster has its addresses, so only one test on a machine can run it at a time."""
     with contextlib.ExitStack() as stack:
 
         def unpack(part):
-            lock = Path(tempfile.gettempdir(), f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock")
-            fcntl.flock(stack.enter_context(lock.open("a")), fcntl.LOCK_EX)
+            stack.enter_context(reserved(release, part))
             cluster = OldCluster(release, part, tmp_path)
             if part == "own_etcd":
                 command = ["etcd", f"--data-dir={tmp_path}/own_etcd/etcd", *cluster.expected["etcd"].split()]

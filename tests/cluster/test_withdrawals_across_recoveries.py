@@ -1,9 +1,19 @@
-"""What was revoked or withdrawn stays so, in whatever order the machines return after a recovery."""
+"""What was revoked, withdrawn or ended stays so, in whatever order the machines return after a recovery."""
+
+import shutil
 
 import pytest
 
+import jobs
 import rig
 import users
+
+
+def kill_during(cluster, name, job):
+    """Kills a node once its disk knows of a job, which is held up meanwhile."""
+    rig.until(lambda: cluster.get(f"jobs/{job}")["saved_round"] >= 2 * rig.BEYOND_THE_WINDOW, "some rounds")
+    with cluster.held():
+        cluster.kill(name)
 
 
 @pytest.mark.parametrize("survivors_missed_the_token", [True, False], ids=["trigger", "control"])
@@ -32,3 +42,68 @@ def test_a_revocation_after_a_recovery_outlasts_the_return_of_the_missing_machin
     submit = lambda: users.ask(addresses[-1], token, "POST", "jobs", {"key": "k", "model": "mosaic:64x64"})[0]
     status = rig.until(lambda: (status := submit()) != 503 and status, "an answer")
     assert (status, is_revoked()) == (401, True)
+
+
+@pytest.mark.parametrize("deed", ["unshare", "forget"])
+def test_a_withdrawal_reaches_a_twin_that_a_stale_machine_has_brought(up, tmp_path, deed):
+    cluster = up(5)
+    cluster.voters()
+    *last, stale, survivor = cluster.pids
+    address = cluster.addresses()[-1]
+    bob = users.add(cluster, "bob")
+    (tmp_path / "model").mkdir()
+    model = rig.write_frustrated(tmp_path / "model", 192, seed=1)
+    config = {"tile": 32, "tolerance": 0, "max_rounds": 400, "patience": 400}
+    job = users.submit(cluster, cluster.token(), {"key": "k", "model": str(model), "config": config, "share": ["bob"]})
+    kill_during(cluster, survivor, job)
+    rig.until(lambda: cluster.status(job)["state"] == "done", "the end")
+    cluster.voters()
+    cluster.kill(stale)
+    cluster.ask(deed, job, *["bob"] * (deed == "unshare"))
+    cluster.kill(*last)
+
+    cluster.start(survivor)
+    cluster.recover()
+    cluster.add()
+    assert cluster.ask("cancel", job)[0]["state"] == "cancelled"
+    for names in [stale], last:
+        cluster.start(*names)
+        rig.until(lambda: all("is left to import" in cluster.log_of(name) for name in names), "the imports")
+
+    (twin,) = [each["job"] for each in cluster.jobs() if each.get("twin_of") == job]
+    fetch = lambda job: rig.until(
+        lambda: (status := users.ask(address, bob, "GET", f"jobs/{job}/labels")[0]) != 503 and status, "an answer"
+    )
+    assert fetch(twin) == 403
+
+
+def test_a_jobs_end_does_not_change_at_an_import(up, tmp_path):
+    out = tmp_path / "maps/map.tif"
+    for folder in (out.parent, tmp_path / "model"):
+        folder.mkdir()
+    cluster = up(4, "--allow-write", out.parent)
+    cluster.voters()
+    *missing, survivor = cluster.pids
+    model = rig.write_frustrated(tmp_path / "model", 192, seed=1)
+    config = {"tile": 32, "tolerance": 0, "max_rounds": 400, "patience": 400}
+    job = users.submit(
+        cluster, cluster.token(), {"key": "k", "model": str(model), "config": config, "output": {"path": str(out)}}
+    )
+    end = lambda: rig.until(
+        lambda: (status := cluster.status(job))["state"] in ("done", "failed", "cancelled") and status, "the end"
+    )
+    kill_during(cluster, survivor, job)
+    assert end()["state"] == "done"
+    shutil.rmtree(out.parent / ".seamline")
+    jobs.succeed("label", "mosaic:192x192,seed=1", "-o", out)
+    latest = out.read_bytes()
+    cluster.kill(*missing)
+
+    cluster.start(survivor)
+    cluster.recover()
+    cluster.add(), cluster.add()
+    before = end()
+    cluster.start(*missing)
+    rig.until(lambda: all("is left to import" in cluster.log_of(name) for name in missing), "the imports")
+    assert out.read_bytes() == latest
+    assert end()["state"] == before["state"], before["reason"]

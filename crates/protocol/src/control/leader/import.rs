@@ -20,7 +20,9 @@ use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{Job, Jobs};
-use crate::api::{ImportReply, ImportRequest, JobId, Receipt, Refusal, Sharing, Source, Submission, Version};
+use crate::api::{
+    ImportReply, ImportRequest, JobId, Receipt, Refusal, Sharing, SharingChange, Source, Submission, Version,
+};
 use crate::codec::tagged::decode;
 use crate::job::ledger::{Delta, Header, Ledger, Origin, Part};
 use crate::job::state::{Outcome, Recovered, State};
@@ -127,6 +129,8 @@ impl Import {
         {
             return final_receipt(jobs, id);
         }
+        let sharing = |jobs: &Jobs| jobs.get(self.offer.delta.job).map(|job| job.draft.state().sharing.clone());
+        let shared_before = sharing(jobs);
         let wants_more = if self.offer.state.revision == Version::FORGOTTEN {
             self.forget(cx, jobs);
             false
@@ -139,7 +143,25 @@ impl Import {
             }
             self.copy(cx, jobs, id)
         };
+        if shared_before.is_some() && shared_before != sharing(jobs) {
+            self.withdraw_from_twins(cx, jobs);
+        }
         Receipt { wants_more, ..final_receipt(jobs, id) }
+    }
+
+    /// A twin may have come from a disk that had missed a withdrawal, or that the job was forgotten.
+    fn withdraw_from_twins(&self, cx: &Context, jobs: &mut Jobs) {
+        let is_forgotten = self.offer.state.revision == Version::FORGOTTEN;
+        for twin in jobs.ids(|job| job.draft.twin_of() == Some(self.offer.delta.job)) {
+            jobs.edit(twin).expect("it was there just now").draft.update(|state| {
+                let allowed = self.sharing_beside(cx, &state.sharing).users;
+                let users = state.sharing.users.intersection(&allowed).filter(|_| !is_forgotten).cloned().collect();
+                if users != state.sharing.users {
+                    let revision = state.sharing.revision + 1;
+                    state.sharing.change(cx.epoch(), &SharingChange { revision, users, ..SharingChange::default() });
+                }
+            });
+        }
     }
 
     /// Whether the source is a log of etcd's whose epoch a backup has restored. What it has beyond that was never confirmed.

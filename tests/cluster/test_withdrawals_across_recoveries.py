@@ -70,11 +70,12 @@ def test_a_withdrawal_reaches_a_twin_that_a_stale_machine_has_brought(up, tmp_pa
         cluster.start(*names)
         rig.until(lambda: all("is left to import" in cluster.log_of(name) for name in names), "the imports")
 
-    (twin,) = [each["job"] for each in cluster.jobs() if each.get("twin_of") == job]
+    # If the mirror on that disk lags behind its log of etcd, each gives one.
+    twins = [each["job"] for each in cluster.jobs() if each.get("twin_of") == job]
     fetch = lambda job: rig.until(
         lambda: (status := users.ask(address, bob, "GET", f"jobs/{job}/labels")[0]) != 503 and status, "an answer"
     )
-    assert fetch(twin) == 403
+    assert set(map(fetch, twins)) == {403}
 
 
 def test_a_jobs_end_does_not_change_at_an_import(up, tmp_path):

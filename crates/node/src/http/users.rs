@@ -32,7 +32,7 @@ pub(super) async fn add_user(
     JsonBody(UserRequest { key, name, role, priority }): JsonBody<UserRequest>,
 ) -> Result<Json<NewUser>, Error> {
     let user = User { name, role, priority, revoked: false };
-    let token = host.registry.add(&caller.hash, &user, &key, || host.etcd.report().recoveries).await?;
+    let token = host.registry.add(&caller.hash, &user, &key).await?;
     tracing::info!(user = user.name, %role, %priority, by = operator.name, "added a user");
     Ok(Json(NewUser { token: token.reveal() }))
 }
@@ -72,7 +72,7 @@ pub(super) async fn revoke_user(
     Path(name): Path<String>,
     Query(Known { tokens }): Query<Known>,
 ) -> Result<Json<Nothing>, Error> {
-    host.registry.revoke(&caller.hash, &name, tokens, || host.etcd.report().recoveries).await?;
+    host.registry.revoke(&caller.hash, &name, tokens).await?;
     tracing::info!(user = name, by = operator.name, "revoked a user");
     Ok(Json(Nothing {}))
 }

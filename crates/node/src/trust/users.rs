@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
-use seamline_protocol::{Claim, Priority};
+use seamline_protocol::{Claim, Epoch, Priority};
 use serde::{Deserialize, Serialize};
 
 use super::Token;
@@ -98,63 +98,69 @@ pub(crate) fn check_user_name(name: &str) -> Result<(), Error> {
 pub(super) enum Row {
     Given(TokenHash, String, Role, Priority),
     Revoked(TokenHash),
-    /// A token that was given after so many recoveries.
-    GivenAfter(TokenHash, String, Role, Priority, u32),
-    /// A revocation after so many. It also ends the name's tokens from before those, which may yet be imported.
-    RevokedAfter(TokenHash, u32),
-    /// An operator's word, after so many, that no revocation is missing.
+    /// The eras are its own, and those of the name's revocations that had been heard of.
+    GivenIn(TokenHash, String, Role, Priority, BTreeSet<Era>),
+    /// It also ends the name's tokens that are imported later, unless they were given after more recoveries.
+    RevokedIn(TokenHash, Era),
+    /// An operator's word, after so many recoveries, that no revocation is missing.
     Confirmed {
         confirmed_after: u32,
     },
 }
 
-impl Row {
-    fn recoveries(&self) -> u32 {
-        match *self {
-            Row::Given(..) | Row::Revoked(_) => 0,
-            Row::GivenAfter(.., recoveries) | Row::RevokedAfter(_, recoveries) => recoveries,
-            Row::Confirmed { confirmed_after } => confirmed_after,
-        }
+/// A cluster's identity in short: the number of its recoveries, and half of its nonce unless that number is 0.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Era(u32, u32);
+
+impl From<Epoch> for Era {
+    fn from(epoch: Epoch) -> Era {
+        Era(epoch.recoveries, epoch.nonce as u32)
     }
 }
 
-/// Each token's user, and for each name the number of recoveries at its last revocation. And for each token,
-/// that number when it was given. Last, that number when the users were last confirmed.
+/// The eras that may be later than `era`, or the same.
+fn not_before(era: Era, eras: Option<&BTreeSet<Era>>) -> impl Iterator<Item = &Era> {
+    eras.into_iter().flatten().filter(move |other| other.0 >= era.0)
+}
+
+/// Each token's user, and for each name the eras in which it was revoked. And for each token, the number of
+/// recoveries when it was given. Last, that number when the users were last confirmed.
 #[derive(Default)]
-pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, u32>, BTreeMap<TokenHash, u32>, u32);
+pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, BTreeSet<Era>>, BTreeMap<TokenHash, u32>, u32);
 
 impl FromIterator<Row> for Table {
     /// If two sides of a recovery gave one token with different rights, it has the lesser.
     fn from_iter<Rows: IntoIterator<Item = Row>>(rows: Rows) -> Table {
-        let mut users = BTreeMap::new();
-        let (mut given, mut revoked, mut revoked_names) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let mut confirmed = 0;
+        let Table(mut users, mut revoked_names, mut given_after, mut confirmed) = Table::default();
+        let [mut given, mut revoked] = <[BTreeMap<TokenHash, BTreeSet<Era>>; 2]>::default();
         for row in rows {
-            let recoveries = row.recoveries();
+            let eras = match &row {
+                Row::Given(..) | Row::Revoked(_) | Row::Confirmed { .. } => [Era::default()].into(),
+                Row::GivenIn(.., eras) => eras.clone(),
+                Row::RevokedIn(_, era) => [*era].into(),
+            };
             match row {
-                Row::Given(hash, name, role, priority) | Row::GivenAfter(hash, name, role, priority, _) => {
-                    raise(&mut given, hash.clone(), recoveries);
+                Row::Given(hash, name, role, priority) | Row::GivenIn(hash, name, role, priority, _) => {
+                    given.entry(hash.clone()).or_default().extend(eras);
                     let user = users.entry(hash).or_insert(User { name, role, priority, revoked: false });
                     user.role = user.role.min(role);
                     user.priority = user.priority.min(priority);
                 }
-                Row::Revoked(hash) | Row::RevokedAfter(hash, _) => raise(&mut revoked, hash, recoveries),
-                Row::Confirmed { .. } => confirmed = recoveries.max(confirmed),
+                Row::Revoked(hash) | Row::RevokedIn(hash, _) => revoked.entry(hash).or_default().extend(eras),
+                Row::Confirmed { confirmed_after } => confirmed = confirmed_after.max(confirmed),
             }
         }
-        for (user, &recoveries) in users.iter().filter_map(|(hash, user)| Some((user, revoked.get(hash)?))) {
-            raise(&mut revoked_names, user.name.clone(), recoveries);
+        for (user, eras) in users.iter().filter_map(|(hash, user)| Some((user, revoked.get(hash)?))) {
+            revoked_names.entry(user.name.clone()).or_default().extend(eras);
         }
-        for (hash, user) in &mut users {
-            user.revoked = revoked.contains_key(hash) || revoked_names.get(&user.name) > given.get(hash);
+        for ((hash, user), known) in users.iter_mut().zip(given.values()) {
+            let own = known.last().copied().unwrap_or_default();
+            let mut revocations = not_before(own, revoked_names.get(&user.name));
+            user.revoked = revoked.contains_key(hash) || revocations.any(|era| !known.contains(era));
+            given_after.insert(hash.clone(), own.0);
         }
-        Table(users, revoked_names, given, confirmed)
+        Table(users, revoked_names, given_after, confirmed)
     }
-}
-
-fn raise<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K, least: u32) {
-    let count = counts.entry(key).or_default();
-    *count = least.max(*count);
 }
 
 impl Table {
@@ -169,8 +175,8 @@ impl Table {
         }
     }
 
-    /// The rows that give a token to a user, in a cluster that has had so many `recoveries`.
-    pub fn add(&self, hash: &TokenHash, user: &User, recoveries: u32) -> Result<Vec<Row>, Error> {
+    /// The rows that give a token to a user.
+    pub fn add(&self, hash: &TokenHash, user: &User, era: Era) -> Result<Vec<Row>, Error> {
         let name = &user.name;
         check_user_name(name)?;
         if self.0.get(hash) == Some(user) {
@@ -185,7 +191,8 @@ impl Table {
         if self.0.len() >= TOKENS_MAX {
             return Err(Error::Invalid(format!("{TOKENS_MAX} tokens have been given out; make new credentials")));
         }
-        let given = Row::GivenAfter(hash.clone(), name.clone(), user.role, user.priority, recoveries);
+        let eras = not_before(era, self.1.get(name)).copied().chain([era]).collect();
+        let given = Row::GivenIn(hash.clone(), name.clone(), user.role, user.priority, eras);
         Ok([given].into_iter().chain(user.revoked.then(|| Row::Revoked(hash.clone()))).collect())
     }
 
@@ -211,17 +218,21 @@ impl Table {
     }
 
     /// The rows that revoke every token of a name.
-    pub fn revoke(&self, name: &str, recoveries: u32) -> Result<Vec<Row>, Error> {
+    pub fn revoke(&self, name: &str, era: Era) -> Result<Vec<Row>, Error> {
         if name == User::first_operator().name {
             return Err(Error::Invalid(format!("the token of {name} ends only with the cluster's credentials")));
         }
         let tokens = || self.0.iter().filter(|(_, user)| user.name == name);
         let any = tokens().next().ok_or_else(|| Error::NotFound("there is no user of that name".into()))?;
         let mut named: Vec<_> = tokens().filter(|(_, user)| !user.revoked).collect();
-        if named.is_empty() && self.1.get(name) < Some(&recoveries) {
+        if named.is_empty() && self.1.get(name).is_none_or(|eras| !eras.contains(&era)) {
             named.push(any);
         }
-        Ok(named.into_iter().map(|(hash, _)| Row::RevokedAfter(hash.clone(), recoveries)).collect())
+        // A node that has missed the upgrade reads only the plain row.
+        let rows = |hash: &TokenHash| {
+            [Some(Row::Revoked(hash.clone())), (era.0 > 0).then(|| Row::RevokedIn(hash.clone(), era))]
+        };
+        Ok(named.into_iter().flat_map(|(hash, _)| rows(hash)).flatten().collect())
     }
 
     /// Each name once, with its token that is in force if it has one. Two sides of a recovery may each have given it
@@ -256,11 +267,17 @@ mod tests {
     #[test]
     fn a_revocation_ends_the_tokens_that_a_recovery_had_lost_and_no_later_ones() {
         let hash = |text: &str| TokenHash(text.into());
-        let given = |text, after| Row::GivenAfter(hash(text), "eve".into(), Role::User, Priority::Normal, after);
-        let known = || [given("first", 0), Row::Revoked(hash("first"))];
-        let revocation = Table::from_iter(known()).revoke("eve", 1).unwrap();
-        let table: Table = known().into_iter().chain(revocation).chain([given("lost", 0), given("later", 1)]).collect();
-        assert_eq!(["first", "lost", "later"].map(|it| table.get(&hash(it)).unwrap().revoked), [true, true, false]);
+        let eve = User { name: "eve".into(), ..User::first_operator() };
+        let give = |text, era| Table::default().add(&hash(text), &eve, era).unwrap();
+        let known = || give("first", Era::default()).into_iter().chain([Row::Revoked(hash("first"))]);
+        let revoked = || known().chain(Table::from_iter(known()).revoke("eve", Era(1, 5)).unwrap());
+        let others = [("lost", Era::default()), ("rival", Era(1, 9)), ("later", Era(1, 5)), ("latest", Era(2, 1))];
+        let informed = Table::from_iter(revoked()).add(&hash("informed"), &eve, Era(1, 9)).unwrap();
+        let table: Table =
+            revoked().chain(informed).chain(others.into_iter().flat_map(|(it, era)| give(it, era))).collect();
+        let is_revoked = |it| table.get(&hash(it)).unwrap().revoked;
+        assert_eq!(["first", "lost", "rival"].map(is_revoked), [true; 3]);
+        assert_eq!(["later", "latest", "informed"].map(is_revoked), [false; 3]);
     }
 
     /// S42.
@@ -271,7 +288,7 @@ mod tests {
             let url = reqwest::Url::parse(&format!("https://node/v1/users/{name}")).unwrap();
             let survives = url.path_segments().unwrap().next_back() == Some(name) && !name.contains('%');
             let user = User { name: name.into(), ..User::first_operator() };
-            assert_eq!(Table::default().add(&hash, &user, 0).is_ok(), survives, "{name}");
+            assert_eq!(Table::default().add(&hash, &user, Era::default()).is_ok(), survives, "{name}");
         }
     }
 }

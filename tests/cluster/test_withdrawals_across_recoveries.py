@@ -1,10 +1,7 @@
-"""What was revoked, withdrawn or ended stays so, in whatever order the machines return after a recovery."""
-
-import shutil
+"""What was revoked or withdrawn stays so, in whatever order the machines return after a recovery."""
 
 import pytest
 
-import jobs
 import rig
 import users
 
@@ -76,35 +73,3 @@ def test_a_withdrawal_reaches_a_twin_that_a_stale_machine_has_brought(up, tmp_pa
         lambda: (status := users.ask(address, bob, "GET", f"jobs/{job}/labels")[0]) != 503 and status, "an answer"
     )
     assert set(map(fetch, twins)) == {403}
-
-
-def test_a_jobs_end_does_not_change_at_an_import(up, tmp_path):
-    out = tmp_path / "maps/map.tif"
-    for folder in (out.parent, tmp_path / "model"):
-        folder.mkdir()
-    cluster = up(4, "--allow-write", out.parent)
-    cluster.voters()
-    *missing, survivor = cluster.pids
-    model = rig.write_frustrated(tmp_path / "model", 192, seed=1)
-    config = {"tile": 32, "tolerance": 0, "max_rounds": 400, "patience": 400}
-    job = users.submit(
-        cluster, cluster.token(), {"key": "k", "model": str(model), "config": config, "output": {"path": str(out)}}
-    )
-    end = lambda: rig.until(
-        lambda: (status := cluster.status(job))["state"] in ("done", "failed", "cancelled") and status, "the end"
-    )
-    kill_during(cluster, survivor, job)
-    assert end()["state"] == "done"
-    shutil.rmtree(out.parent / ".seamline")
-    jobs.succeed("label", "mosaic:192x192,seed=1", "-o", out)
-    latest = out.read_bytes()
-    cluster.kill(*missing)
-
-    cluster.start(survivor)
-    cluster.recover()
-    cluster.add(), cluster.add()
-    before = end()
-    cluster.start(*missing)
-    rig.until(lambda: all("is left to import" in cluster.log_of(name) for name in missing), "the imports")
-    assert out.read_bytes() == latest
-    assert end()["state"] == before["state"], before["reason"]

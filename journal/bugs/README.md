@@ -77,6 +77,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
 - [C201: a revocation after a recovery is undone when the missing machines return](C201-a-revocation-after-a-recovery.md)
+- [C202: a twin stays shared after its job's withdrawal has been imported](C202-a-twin-that-stays-shared.md)
 - [C203: An open reader of a Zarr on a disk got a corner of the new map](C203-an-open-zarr-and-another-grid.md)
 - [C204: an import turned a job that had failed into one that was done](C204-an-import-changed-a-jobs-end.md)
 - [C205: after etcd was restored, results in the store were taken for lost](C205-stored-results-taken-for-lost.md)
@@ -647,6 +648,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
 - [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)
 - [X203: A window's map gave way to a small part of itself](X203-a-part-of-a-window.md)
+- [X204: counts of recoveries do not order a revocation and a token](X204-counts-of-recoveries-are-no-order.md)
+- [X206: a node that missed the upgrade can still recover the cluster](X206-an-old-node-recovers-an-upgraded-cluster.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

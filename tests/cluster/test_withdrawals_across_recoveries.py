@@ -65,7 +65,7 @@ def test_a_withdrawal_reaches_a_twin_that_a_stale_machine_has_brought(up, tmp_pa
     assert cluster.ask("cancel", job)[0]["state"] == "cancelled"
     for names in [stale], last:
         cluster.start(*names)
-        rig.until(lambda: all("is left to import" in cluster.log_of(name) for name in names), "the imports")
+        rig.until(lambda names=names: all("is left to import" in cluster.log_of(it) for it in names), "the imports")
 
     # If the mirror on that disk lags behind its log of etcd, each gives one.
     twins = [each["job"] for each in cluster.jobs() if each.get("twin_of") == job]

@@ -5,7 +5,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## Outputs and updates
 
-- `weights=result` checks the file, and then passes its name.
 - A restore puts `.msk` in place after the map, so a kill leaves the map without it until `versions` runs. The other order would show the old map with that mask, and no storage changes two names at once.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
 - `areas` of a `.png` without a legend counts no data as the class 255.
@@ -36,7 +35,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - The second fix of D7 has only a unit test. The check's seeds 233279, 317499 and 300872 were not run again.
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass at 34e2d569. Nobody has checked that they still take the course on which they failed.
 - A submission with `share` whose token is revoked between its two steps may get 401, though its job exists.
-- A node looks whose files a model has only after it has opened them, so an error can describe another user's map.
 - A revoked operator's detached job loses its right to replace a map.
 
 ## Clusters with a store

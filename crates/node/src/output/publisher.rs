@@ -208,7 +208,8 @@ impl Attempt<'_> {
         let report = report.ok_or_else(|| Fault::Final("the job has failed".into()))?;
         to.check_ending(&report).map_err(Fault::Final)?;
         self.check_first_in_line().await?;
-        let applicant = service.applicant(&status.claim.user, Some(status.job.to_string())).await?;
+        let mut applicant = service.applicant(&status.claim.user, Some(status.job.to_string())).await?;
+        applicant.is_operator = self.reservation.is_of_operator.unwrap_or(applicant.is_operator);
         let order = Order { to: to.clone(), applicant, task: best.task, model: best.model };
         let reservation = self.reservation_in_force(&order).await?;
         if !matches!(service.record(status.job, Publication::Pending(1)).await?, Some(Publication::Pending(_))) {

@@ -50,6 +50,8 @@ pub(crate) struct Reservation {
     pub real_names: Vec<u64>,
     /// Those to which its user had no right, but that they were free.
     pub new_names: Vec<u64>,
+    /// Whether its user was an operator then. A job outlasts its token, and the name may get another role.
+    pub is_of_operator: Option<bool>,
 }
 
 impl Reservation {
@@ -97,6 +99,7 @@ impl Order {
         let claims = to.claim(seen, &self.writer()?, task, model)?;
         let mut reservation =
             Reservation { claims: Some(claims), is_shared, mount_points: mount_points(to), ..Reservation::default() };
+        reservation.is_of_operator = Some(applicant.is_operator);
         for path in to.paths() {
             let name = name_of(path)?;
             reservation.real_names.push(name);

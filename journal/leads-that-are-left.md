@@ -21,7 +21,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - A file's mask is lost after `astype`, which leaves no trace of the file. One case each of int8 beside int32 in a mosaic, EPSG:4979, names in Latin-1 and infinite logits gave the right labels. Sliver polygons were not tried.
 - Of two byte classes of 0 and 255, the second tagged as alpha, one becomes holes.
 - A boolean one-hot array is read as 1/255, but as certain once it has a mask.
-- A client remembers nodes by their URL alone, so a tunnel to another cluster inherits the old addresses.
 - Nobody has attacked the fixes of tunnels, METIS under signals, tmpfs, the page or Ray.
 - A report of `unfamiliar: 1` refuses nothing by itself.
 

@@ -35,6 +35,9 @@ const OVERDUE_MAX: usize = 32;
 /// How often a node is asked while a request waits.
 const PING_EVERY: Duration = Duration::from_millis(500);
 
+/// How long a request through a load balancer is at first waited for, if a node is down.
+const BALANCED_WAIT: Duration = Duration::from_secs(4);
+
 /// The head start that a node gets before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(50);
 
@@ -45,15 +48,24 @@ const SAMPLE: usize = 12;
 const LEARN_EVERY: Duration = Duration::from_secs(1);
 const LEARN_PAUSE_PER_NODE: Duration = Duration::from_millis(30);
 
-/// The members that this process has last heard of, by what the user called their cluster. A Python program makes a client
-/// for each call, and the node in its URL may have died since the last. Nobody waits for the lock, which a fork may inherit.
-static HEARD_OF: Mutex<BTreeMap<String, Vec<String>>> = Mutex::new(BTreeMap::new());
+/// The members that this process has last heard of, with their cluster's id, by what the user called it. A Python program
+/// makes a client for each call, and the node in its URL may have died since the last. Nobody waits for the lock, which a
+/// fork may inherit.
+static HEARD_OF: Mutex<BTreeMap<String, HeardOf>> = Mutex::new(BTreeMap::new());
+
+struct HeardOf {
+    /// One that the cluster has given out. A URL may lead to another cluster by now.
+    token: Token,
+    cluster: String,
+    addresses: Vec<String>,
+}
 
 /// The nodes of one cluster, as far as a client knows them.
 #[derive(Clone)]
 pub(super) struct Nodes {
     /// What the user called the cluster.
     pub name: String,
+    token: Token,
     http: reqwest::Client,
     known: Arc<Mutex<Known>>,
 }
@@ -80,6 +92,14 @@ struct Known {
     overdue: HashSet<String>,
     /// For each node that has been late, its quickest answer since.
     round_trips: HashMap<String, Duration>,
+    /// The addresses that an earlier client has heard of, and the cluster that must answer there.
+    inherited: HashMap<String, String>,
+    /// The addresses by which the nodes know each other.
+    direct: HashSet<String>,
+    /// The names of the nodes that have answered at each address. A load balancer has several.
+    names: HashMap<String, HashSet<String>>,
+    /// How long a request through a load balancer is waited for, if that is longer than at first.
+    balanced_wait: Duration,
 }
 
 impl Nodes {
@@ -90,13 +110,14 @@ impl Nodes {
         known.addresses.make_contiguous().sort_by_cached_key(|it| (known.workers.contains(it), machine::random()));
         let token = token.map_or_else(|| find_token(cluster), Ok).map_err(Error::Invalid)?;
         let http = token.http().build().map_err(|error| Error::Unavailable(error.to_string()))?;
-        Ok(Nodes { name: cluster.to_owned(), http, known: Arc::new(Mutex::new(known)) })
+        Ok(Nodes { name: cluster.to_owned(), token, http, known: Arc::new(Mutex::new(known)) })
     }
 
     pub fn request(&self, node: &str, method: Method, path: &str) -> RequestBuilder {
         let request =
             self.http.request(method, format!("https://{node}/v1/{path}")).header(release::HEADER, release::RELEASE);
-        match &self.known.lock().unwrap().cluster {
+        let known = self.known.lock().unwrap();
+        match known.cluster.as_ref().or(known.inherited.get(node)) {
             Some(cluster) => request.header(CLUSTER_HEADER, cluster),
             None => request,
         }
@@ -110,8 +131,8 @@ impl Nodes {
         let Some((node, view)) = self.search(0).await else {
             if let Ok(listed) = from_folder(Path::new(&self.name)) {
                 self.add(listed.addresses);
-            } else if let Ok(heard_of) = HEARD_OF.try_lock() {
-                self.add(heard_of.get(&self.name).cloned().unwrap_or_default());
+            } else {
+                self.inherit();
             }
             return self.known.lock().unwrap().refusal.clone().map_or(Ok(None), Err);
         };
@@ -166,11 +187,29 @@ impl Nodes {
         self.known.lock().unwrap().learned = Some(Instant::now());
         let members: Vec<MemberView> = json(self.request(node, Method::GET, "nodes")).await?;
         let addresses = Vec::from_iter(members.iter().map(|member| member.address.clone()));
-        if let Some(mut heard_of) = HEARD_OF.try_lock().ok().filter(|_| !addresses.is_empty()) {
-            heard_of.insert(self.name.clone(), addresses.clone());
+        self.known.lock().unwrap().direct.extend(addresses.clone());
+        let cluster = self.known.lock().unwrap().cluster.clone().filter(|_| !addresses.is_empty());
+        if let Some((mut heard_of, cluster)) = HEARD_OF.try_lock().ok().zip(cluster) {
+            heard_of.insert(
+                self.name.clone(),
+                HeardOf { token: self.token.clone(), cluster, addresses: addresses.clone() },
+            );
         }
         self.add(addresses);
         Ok(members)
+    }
+
+    /// Adds the members that an earlier client has [heard of](HEARD_OF).
+    fn inherit(&self) {
+        let Ok(heard_of) = HEARD_OF.try_lock() else { return };
+        let Some(earlier) = heard_of.get(&self.name).filter(|it| it.token.has_cluster_of(&self.token)) else { return };
+        let mut known = self.known.lock().unwrap();
+        for address in &earlier.addresses {
+            if !known.addresses.contains(address) {
+                known.addresses.push_back(address.clone());
+                known.inherited.insert(address.clone(), earlier.cluster.clone());
+            }
+        }
     }
 
     /// Every address that this client knows.
@@ -199,7 +238,33 @@ impl Nodes {
             biased;
             outcome = work => outcome,
             () = silence => Err(Error::Unavailable(format!("{node} has stopped answering"))),
+            () = self.until_lost_behind(node) => Err(Error::Unavailable(format!("a node behind {node} does not answer"))),
         }
+    }
+
+    /// Ends once a request may lie with a frozen node behind a load balancer, whose other nodes answer the pings. Nothing
+    /// tells which node has it, so it is given up if any is down. The next gets twice the time, in case it is only slow.
+    async fn until_lost_behind(&self, address: &str) {
+        let wait = self.known.lock().unwrap().balanced_wait.max(BALANCED_WAIT);
+        sleep(wait).await;
+        while !self.hides_a_silent_node(address).await {
+            sleep(PING_TIMEOUT).await;
+        }
+        let mut known = self.known.lock().unwrap();
+        known.balanced_wait = known.balanced_wait.max(2 * wait);
+    }
+
+    async fn hides_a_silent_node(&self, address: &str) -> bool {
+        if self.known.lock().unwrap().direct.contains(address) {
+            return false;
+        }
+        let is_balanced = || self.known.lock().unwrap().names.get(address).is_some_and(|names| names.len() > 1);
+        if !is_balanced() {
+            // Each takes a connection of its own.
+            tokio::join!(self.ping(address), self.ping(address));
+        }
+        let are_all_up = |members: Vec<MemberView>| members.iter().all(|member| member.up);
+        is_balanced() && !timeout(PING_TIMEOUT, self.members(address)).await.is_ok_and(|it| it.is_ok_and(are_all_up))
     }
 
     pub async fn ping(&self, node: &str) -> Option<NodeView> {
@@ -256,7 +321,10 @@ impl Nodes {
             *round_trip = began.elapsed().min(*round_trip);
         }
         match &answer {
-            Ok(_) => (known.excuse, known.has_heard) = (None, true),
+            Ok(view) => {
+                (known.excuse, known.has_heard) = (None, true);
+                known.names.entry(node).or_default().insert(view.name.clone());
+            }
             Err(refusal @ Error::Unauthorized(_)) => known.refusal = Some(refusal.clone()),
             Err(Error::Unavailable(why)) if !is_stranger => known.excuse = Some(why.clone()),
             Err(_) => {}

@@ -11,21 +11,26 @@ import pytest
 import jobs
 
 
+def start(work, *arguments):
+    threading.Thread(target=work, args=arguments, daemon=True).start()
+
+
+def split(address):
+    host, port = address.split(":")
+    return host, int(port)
+
+
 @contextlib.contextmanager
-def one_address(cluster, first, then):
-    """Leads to the node `first`, which freezes as the client's third request comes. New connections then lead to `then`."""
-    server, frozen = socket.create_server(("127.0.0.1", 0)), threading.Event()
-    addresses = {name: tuple(node["address"].split(":")) for name, node in cluster.nodes().items()}
-    start = lambda work, *arguments: threading.Thread(target=work, args=arguments, daemon=True).start()
+def tunnel(address, target, at_third_request=lambda: None):
+    """Leads each new connection to the address that `target` gives then. Yields its URL."""
 
     def carry(source, sink, is_client):
         requests = -1  # The first long packet is that of TLS.
         with contextlib.suppress(OSError):
             while data := source.recv(65536):
                 requests += len(data) > 150
-                if is_client and requests == 3 and not frozen.is_set():
-                    frozen.set()
-                    cluster.freeze(first)
+                if is_client and requests == 3:
+                    at_third_request()
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
 
@@ -33,16 +38,31 @@ def one_address(cluster, first, then):
         with contextlib.suppress(OSError):
             while True:
                 near = server.accept()[0]
-                far = socket.create_connection(addresses[then if frozen.is_set() else first])
+                far = socket.create_connection(split(target()))
                 start(carry, near, far, True)
                 start(carry, far, near, False)
 
-    start(serve)
-    try:
+    with socket.create_server(split(address)) as server:
+        start(serve)
         yield f"https://127.0.0.1:{server.getsockname()[1]}"
+        server.shutdown(socket.SHUT_RDWR)
+
+
+@contextlib.contextmanager
+def one_address(cluster, first, then):
+    """Leads to the node `first`, which freezes at the client's third request. New connections then lead to `then`."""
+    frozen, nodes = threading.Event(), cluster.nodes()
+
+    def freeze():
+        if not frozen.is_set():
+            frozen.set()
+            cluster.freeze(first)
+
+    try:
+        with tunnel("127.0.0.1:0", lambda: nodes[then if frozen.is_set() else first]["address"], freeze) as url:
+            yield url
         assert frozen.is_set()
     finally:
-        server.close()
         cluster.thaw(first)
 
 
@@ -59,7 +79,7 @@ def test_a_client_leaves_a_frozen_node_whose_address_leads_to_others_too(up, tmp
 
 
 def test_a_remembered_address_leads_to_no_other_cluster(up, folders):
-    """Both have the same credentials, and the second has taken over a port of the first."""
+    """Both have the same credentials, and a port of the first now leads to the second."""
     import seamline
 
     first, second = up(3), folders()
@@ -67,8 +87,8 @@ def test_a_remembered_address_leads_to_no_other_cluster(up, folders):
     named, taken = first.addresses()[:2]
     client = seamline.Client(f"https://{named}", first.credentials / "operator.token")
     client.submit("mosaic:8x8")
+    second.up("--nodes", 1)
     first.down()
-    second.up("--nodes", 1, "--port", taken.split(":")[1])
-    with pytest.raises(seamline.Error, match="no node"):
+    with tunnel(taken, lambda: second.addresses()[0]), pytest.raises(seamline.Error, match="no node"):
         client.submit("mosaic:8x8")
     assert second.jobs() == []

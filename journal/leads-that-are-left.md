@@ -33,7 +33,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - Watchers that wait for a turn keep their deadline of 12 s.
 - The second fix of D7 has only a unit test. The check's seeds 233279, 317499 and 300872 were not run again.
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass at 34e2d569. Nobody has checked that they still take the course on which they failed.
-- A submission with `share` whose token is revoked between its two steps may get 401, though its job exists.
 
 ## Clusters with a store
 

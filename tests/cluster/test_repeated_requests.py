@@ -1,6 +1,9 @@
 """A request touches only what it means, and a repeat or a refusal has no effect."""
 
+import itertools
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -143,3 +146,23 @@ def test_a_change_of_sharing_that_arrives_late_undoes_no_later_one(ask, order, l
     wanted = ask("alice", "POST", f"{path}/share", {later: ["bob"]})[1]["shared_with"]
     assert ask("alice", "POST", f"{path}/share", first)[0] == 410
     assert ask("alice", "GET", path)[1]["shared_with"] == wanted
+
+
+def test_a_revocation_cuts_no_submission_in_two(calm, ask):
+    """Each job is there with its share, or it is not there. One that was refused for good is not."""
+
+    def submit_until_refused(thread):
+        for number in itertools.count():
+            order = {"key": f"{thread} {number}", "model": "mosaic:8x8", "share": ["bob"]}
+            status = users.ask(calm.addresses()[thread % 3], token, "POST", "jobs", order)[0]
+            has_begun.set()
+            if status != 200:
+                return status == 401 and order["key"]
+
+    token, has_begun = users.add(calm, "hasty"), threading.Event()
+    with ThreadPoolExecutor(12) as pool:
+        refused = pool.map(submit_until_refused, range(12))
+        has_begun.wait()
+        assert ask("operator", "DELETE", "users/hasty")[0] == 200
+    made = {job["key"]: job["shared_with"] for job in ask("operator", "GET", "jobs")[1] if job["user"] == "hasty"}
+    assert made and all(readers == ["bob"] for readers in made.values()) and not made.keys() & set(refused)

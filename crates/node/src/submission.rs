@@ -90,6 +90,7 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
         window,
         output,
         voids: voids(&spec, outline.tiles),
+        readers: request.share.iter().cloned().collect(),
     };
     Ok((submission, made))
 }

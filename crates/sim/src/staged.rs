@@ -69,6 +69,7 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
     let (truth, outline) = (Truth::of(&program), Outline::of(&program));
     let submission = Submission {
         output: None,
+        readers: Default::default(),
         voids: Default::default(),
         key: key.into(),
         claim: Claim::default(),

@@ -375,6 +375,7 @@ impl Trial {
             shards: None,
             window: self.window,
             output: None,
+            readers: Default::default(),
             voids: Voids::sample(source.program.tiles(), is_void),
         };
         cluster.sources.insert(submission.spec.clone(), source);

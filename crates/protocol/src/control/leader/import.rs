@@ -331,9 +331,9 @@ mod tests {
     fn ledger(cx: &Context, rounds: Round, is_done: bool) -> Ledger {
         let (key, claim, title, description, spec, blobs) = Default::default();
         let outline = Outline { tiles: 1, lag: 1, needs: Default::default(), sample: None };
-        let (shards, window, output, voids) = Default::default();
+        let (shards, window, output, voids, readers) = Default::default();
         let submission =
-            Submission { key, claim, title, description, spec, outline, blobs, shards, window, output, voids };
+            Submission { key, claim, title, description, spec, outline, blobs, shards, window, output, voids, readers };
         let plan = Plan::new(&submission, &cx.config, &[&cx.config.profile]);
         let mut ledger = Ledger::new(JOB);
         ledger.apply(&Delta { job: JOB, parts: vec![Part::Header(Header::new(submission, plan, cx.now).into())] });

@@ -26,13 +26,11 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 ## The cluster
 
-- `fetch` gives up after a minute, though its lost result is being made again.
-- `take_lack_of_runners` needs every node to have tried the input. If one is too small for a shard, a job with a changed input may pause for ever.
 - `fetch --state` may call a result lost when one read takes over 12 s.
-- `verdicts::review` clears a final verdict. If the input or the engine is gone, a fetch may then be unavailable for ever, and never refused.
-- Watchers that wait for a turn keep their deadline of 12 s.
 - The second fix of D7 has only a unit test. The check's seeds 233279, 317499 and 300872 were not run again.
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass at 34e2d569. Nobody has checked that they still take the course on which they failed.
+- If the input of a lost result is gone, a fetch is unavailable and never refused, even after an earlier final verdict. We left that: it says why, the program gives up after a minute, and the input may return.
+- A watcher that has waited long for its turn now gets at least 4 s to use it. No test has shown the old fault.
 
 ## Clusters with a store
 

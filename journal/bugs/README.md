@@ -71,7 +71,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A second power cut during an automatic recovery stopped the cluster](B4-a-member-that-never-had-a-log.md)
 - [B5. A disk that took writes and failed every read went on counting](B5-a-disk-that-fails-every-read.md)
 - [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
-- [C4: a key's job is not found once its model goes another way](C4-a-key-and-the-way-of-its-model.md)
+- [C4: a key's job was not found once its model went another way](C4-a-key-and-the-way-of-its-model.md)
 - [C5: a repeated upload is refused for its size](C5-a-repeated-upload-that-would-not-fit.md)
 - [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
@@ -492,6 +492,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Q33: a revoked token on a node that is cut off](Q33-a-revoked-token-on-a-node-apart.md)
 - [Q34: another's map as an input](Q34-anothers-map-as-an-input.md)
 - [Q35: others' jobs in a reason](Q35-others-jobs-in-a-reason.md)
+- [Q36 and Q37: what the page on security admitted](Q37-hard-links-nodes-and-disks.md)
 - [A file that took OUT's name at the last moment was lost](Q38-a-file-that-takes-the-name.md)
 - [A killed writer left a new confidence beside the old map](Q39-a-map-and-its-confidence.md)
 - [Q40: A copy of a `.vrt` in another folder loses its pieces](Q40-a-copy-of-an-index-elsewhere.md)
@@ -617,9 +618,13 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U15. A legend in a dict had a shared raster uploaded](U15-a-legend-in-a-dict.md)
 - [U16. Equal calls of `learn` wrote different bytes](U16-a-temporary-folder-in-the-weights.md)
 - [U17: an age by two clocks](U17-an-age-by-two-clocks.md)
+- [U18: a Python call could not be repeated while the first still waited](U18-a-repeat-beside-its-first-call.md)
 - [U201: an error described another user's map](U201-an-error-described-anothers-map.md)
 - [U202: sharing one job showed the earlier `.vrt` of its name](U202-the-pieces-of-an-earlier-vrt.md)
 - [U203: a late `share` undid an `unshare`](U203-a-late-share.md)
+- [U204: a client waited for a frozen node behind a load balancer](U204-a-frozen-node-behind-a-shared-address.md)
+- [U205: a revoked operator's detached job failed at its end](U205-a-revoked-operators-job.md)
+- [U206: `weights=result` labelled with another job's weights](U206-weights-passed-by-name.md)
 - [U207. The page showed an update as an empty map](U207-an-update-on-the-page.md)
 - [U208. With six tabs, the page said that a sound node does not answer](U208-six-tabs.md)
 - [U209. A warm start in place cannot be repeated under its key](U209-a-warm-start-under-its-key.md)
@@ -630,6 +635,10 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U301. A forked worker hung on a JPEG or a Zarr](U301-a-forked-worker-without-its-pool.md)
 - [U302. `SEAMLINE_TOKEN_FILE` shut a user out of their own cluster's folder](U302-another-clusters-token-file.md)
 - [U303. A login at a second port breaks the first tab's cancel](U303-a-login-at-another-port.md)
+- [U351: remembered addresses led to another cluster](U351-remembered-nodes-of-another-cluster.md)
+- [U352: a revocation cut a submission in two](U352-a-submission-cut-in-two.md)
+- [U353: `fetch` gave up while its result was being made again](U353-a-fetch-that-gave-up-too-soon.md)
+- [U354: a job with a changed input paused for ever beside a small node](U354-a-node-too-small-to-judge.md)
 - [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
 - [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)
 - [V3. A road narrower than a pixel became scattered dashes](V3-a-road-in-dashes.md)
@@ -644,6 +653,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V12. Longitudes and latitudes were read as columns and rows](V12-degrees-as-pixels.md)
 - [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
+- [W9: a result was refused as lost while its copies were only out of reach](W9-lost-or-only-out-of-reach.md)
 - [W34. A VRT that overruled a file's nodata value was misread](W34-a-vrt-that-overrules-nodata.md)
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
 - [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)

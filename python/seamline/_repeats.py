@@ -18,8 +18,6 @@ from typing import Any
 
 from ._chunks import Array
 
-# How long a call waits for another with the same key to let go of their folder.
-WAIT_SECONDS = 60.0
 PART_BYTES = 1 << 20
 
 
@@ -39,13 +37,9 @@ def folder_for(identity: str | None) -> Iterator[Path]:
         if identity is not None:
             name = hashlib.sha256(ascii((os.getuid(), identity)).encode()).hexdigest()[:24]
             folder = Path(tempfile.gettempdir(), f"seamline-{name}")
-            # The engine refuses a second call on a state folder that is in use.
-            deadline = time.monotonic() + (WAIT_SECONDS if identity.startswith("key") else 0)
+            # If another call has it, a cluster still knows the job by its content, and a state folder is refused as in use.
             try:
-                while not take(folder, stack):
-                    if time.monotonic() >= deadline:
-                        raise TimeoutError
-                    time.sleep(0.05)
+                folder = folder if take(folder, stack) else None
             except OSError:
                 folder = None
         folder = folder or Path(tempfile.mkdtemp(prefix="seamline-"))

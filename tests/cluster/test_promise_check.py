@@ -237,6 +237,10 @@ def test_a_later_job_that_a_revoked_token_sees_is_a_breach():
     catches(privacy.a_revoked_token_sees_nothing_newer, {"op": "look back", "status": 401}, {"status": 200})
 
 
+def test_any_job_that_a_token_sees_long_after_its_revocation_is_a_breach():
+    catches(privacy.a_revoked_token_soon_sees_no_job, {"op": "look on", "status": 503}, {"status": 200})
+
+
 def test_a_submission_that_fails_at_once_is_a_breach():
     catches(promises.good_requests_are_served, {"op": "exit", "ended": 11, "job": None, "code": 1, "file": None}, {"ended": 1})
 

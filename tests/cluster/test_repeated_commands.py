@@ -3,6 +3,7 @@
 import pytest
 
 import jobs
+import rasters
 import rig
 
 
@@ -10,13 +11,27 @@ def submit(cluster, *model):
     return jobs.run("label", *model, "--key", "nightly", "--detach", "--cluster", cluster.folder)
 
 
-@pytest.mark.known_bug("C4")
 def test_a_job_that_was_uploaded_is_found_once_the_nodes_can_read_its_model(folders, tmp_path):
     cluster = folders().up("--nodes", 1, "--threads", 1, roots=[])
     model = rig.write_frustrated(tmp_path, 24, seed=1), "--max-rounds", 2
     job = jobs.output_of(submit(cluster, *model))
     cluster.down()
     assert jobs.output_of(submit(cluster.up(), *model)) == job
+    assert "another model" in submit(cluster, *model, "--tile", 16).stderr
+    rig.write_frustrated(tmp_path, 24, seed=2)
+    assert "another model" in submit(cluster, *model).stderr
+
+
+def test_a_job_that_was_read_in_place_is_found_once_the_nodes_cannot_read_its_model(folders, tmp_path):
+    cluster = folders().up("--nodes", 1, "--threads", 1)
+    model = rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 32, 32)[1]), *rasters.LOGITS
+    job = jobs.output_of(submit(cluster, *model))
+    assert jobs.output_of(submit(cluster, *model, "--upload")) == job
+    cluster.down()
+    assert jobs.output_of(submit(cluster.up("--reset-roots", roots=[]), *model)) == job
+    assert "no user" in submit(cluster, *model, "--share", "nobody").stderr
+    rasters.write(model[0], rasters.speckled(2, 32, 32)[1])
+    assert "another model" in submit(cluster, *model).stderr
 
 
 @pytest.mark.known_bug("C5", certain=False)

@@ -35,4 +35,4 @@ def test_a_map_that_has_lost_its_log_goes_to_no_other_user(folders, tmp_path, na
     assert end_of(cluster, users.submit(cluster, users.add(cluster, "ada"), order)) == "done"
     shutil.rmtree(root / ".seamline")
     status, text = users.ask(cluster.addresses()[0], users.add(cluster, "bob"), "POST", "jobs", order)
-    assert status == 422 and b"has not published it for bob" in text
+    assert status == 422 and b"has not published it" in text

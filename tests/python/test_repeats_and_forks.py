@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import dask.array
 import numpy as np
 import pytest
 
@@ -45,12 +46,22 @@ def test_an_update_that_has_ended_can_be_repeated():
         seamline.label(scores, "map.tif", scores="logits", **how)
 
 
-@pytest.mark.known_bug("U18")
-def test_a_call_under_a_key_can_be_repeated_while_the_first_still_waits(tmp_path, monkeypatch):
+@pytest.mark.parametrize("kind", ["grid", "graph", "lazy", "array", "lazy pins", "legend", "scenes"])
+def test_a_call_under_a_key_can_be_repeated_while_the_first_still_waits(tmp_path, kind):
     def call(**options):
-        return seamline.label(seamline.Grid(LOGITS, 1.0, 1.0), cluster=cluster.folder, key=str(tmp_path), **options)
+        goal = seamline.learn if kind == "scenes" else seamline.label
+        return goal(model, cluster=cluster.folder, key=str(tmp_path), **reading, **options)
 
-    monkeypatch.setattr("seamline._repeats.WAIT_SECONDS", 0)
+    scores, truth, logits = rasters.write("scores.tif", LOGITS), LOGITS.argmax(0).astype("u1"), {"scores": "logits"}
+    model, reading = {
+        "grid": (seamline.Grid(LOGITS, 1.0, 1.0), {}),
+        "graph": (seamline.Graph(LOGITS.reshape(-1, 3)).add_potts([[0, 1]], 1), {}),
+        "lazy": (dask.array.from_array(LOGITS), logits),
+        "array": (LOGITS, logits),
+        "lazy pins": (scores, logits | {"pins": dask.array.from_array(truth)}),
+        "legend": (scores, logits | {"legend": {"classes": [{"name": name} for name in "abc"]}}),
+        "scenes": ([seamline.Scene(LOGITS, truth)], {"labels": 3}),
+    }[kind]
     cluster = rig.Cluster(tmp_path / "cluster")
     try:
         cluster.up("--nodes", 3, "--threads", 1)

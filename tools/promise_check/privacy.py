@@ -9,6 +9,8 @@ from history.record import Breaches, Entry, Record
 from . import errands
 
 OWNER, FRIEND = errands.USERS[:2]
+# For so long a node goes by the users that the leader has confirmed.
+TRUSTED_SECONDS = 5
 VIEWS = ("", "/best", "/labels", "/events", "/progress", "/log", "/map")
 
 
@@ -36,7 +38,7 @@ class Neighbours:
                 self.clients.stopping.wait(0.5)
 
     def look_back(self) -> None:
-        """A viewer who has just been revoked asks every node for a job that is newer than that."""
+        """A viewer who has just been revoked asks every node for a job that is newer than that, and later for any."""
         name = f"viewer-{os.urandom(4).hex()}"
         if self.clients.enrol(name, "viewer")["status"] != 200:
             return
@@ -45,11 +47,19 @@ class Neighbours:
             entry = self.clients.insist("aside", OWNER, "POST", "jobs", errands.SMALL | {"key": name})
             for node in self.clients.nodes if entry["status"] == 200 else ():
                 self.wire.call("look back", name, node, "GET", f"jobs/{entry['reply']['job']}")
+            if not self.clients.stopping.wait(TRUSTED_SECONDS) and (job := self.clients.a_job()):
+                for node in self.clients.nodes:
+                    self.wire.call("look on", name, node, "GET", self.clients.draw.choice(["jobs", f"jobs/{job}"]))
 
 
 def a_revoked_token_sees_nothing_newer(record: Record, _: object) -> Breaches:
     """Promise 145. It holds on every node, with or without a leader."""
     yield from (("a revoked token was shown a later job", entry) for entry in record.answered("look back"))
+
+
+def a_revoked_token_soon_sees_no_job(record: Record, _: object) -> Breaches:
+    """Promise 350. It holds on a node that is cut off too."""
+    yield from (("a token was shown a job over 5 s after its revocation", it) for it in record.answered("look on"))
 
 
 def a_job_is_seen_only_while_it_is_shared(record: Record, _: object) -> Breaches:
@@ -91,4 +101,9 @@ def some_job_was_shared(record: Record, _: object) -> Breaches:
         yield ("no job was shared and then fetched",)
 
 
-ALWAYS = (a_job_is_seen_only_while_it_is_shared, a_revoked_token_sees_nothing_newer, some_job_was_shared)
+ALWAYS = (
+    a_job_is_seen_only_while_it_is_shared,
+    a_revoked_token_sees_nothing_newer,
+    a_revoked_token_soon_sees_no_job,
+    some_job_was_shared,
+)

@@ -9,6 +9,7 @@
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and etcd |
 //! | [`trust`], `privacy` | Who is a node, who is a user, and who sees which job |
 //! | [`api`], `service`, `submission`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
+//! | `repeats`, `request_hashes` | How a repeated request finds its job, though its model has come another way |
 //! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `output`, `storage`, `peers` | Writing the outputs of jobs whose clients have left: in the node, in its child, and with other nodes |
 //! | `unlogged` | Whose the maps of releases without logs are |
@@ -43,6 +44,8 @@ mod quarantine;
 mod quota;
 mod recent_log;
 mod release;
+mod repeats;
+mod request_hashes;
 mod reserve;
 mod sample;
 mod service;

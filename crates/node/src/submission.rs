@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::api::{Description, Error, Input, JobId, JobRequest, JobView};
+use crate::request_hashes::RequestHashes;
 use crate::unlogged::{Ownership, hashed_name};
 
 const NAME_CHARACTERS_MAX: usize = 80;
@@ -23,6 +24,14 @@ const SETTING_CHARACTERS_MAX: usize = 200;
 
 /// A submission, and the blobs of its manifests if those have only now been made.
 pub(crate) type Checked = (Submission, Vec<Bytes>);
+
+#[derive(Serialize)]
+struct StoredDescription {
+    #[serde(flatten)]
+    shown: Description,
+    #[serde(flatten)]
+    hashes: RequestHashes,
+}
 
 /// A user who does not see every job, and so may not read every output.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,7 +82,8 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
     let blobs = spec.blobs().iter().map(|name| name.parse()).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| serde_json::to_vec(to).expect("it came as JSON").into());
-    let description = serde_json::to_vec(&Description::new(&request, &spec)?).expect("it is JSON").into();
+    let stored = StoredDescription { shown: Description::new(&request, &spec)?, hashes: RequestHashes::of(&request) };
+    let description = serde_json::to_vec(&stored).expect("it is JSON").into();
     let made = match (&request.model, &spec.source) {
         (Input::Named(_), Source::Shared(model)) => model.manifest_blobs(),
         _ => Vec::new(),

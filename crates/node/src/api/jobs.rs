@@ -101,7 +101,10 @@ impl JobRequest {
                 Source::Shared(Model::describe(&name, &self.reading, self.goal, &self.config)?.into())
             }
             Input::Described(model) => Source::Shared(model),
-            Input::Uploaded(upload) => Source::Uploaded(upload),
+            Input::Uploaded(mut upload) => {
+                upload.described_as = None;
+                Source::Uploaded(upload)
+            }
         };
         Spec::new(source, self.goal, &self.config)
     }
@@ -191,6 +194,9 @@ pub struct JobView {
     pub saved_round: Round,
     /// The part of the next round that is done, from 0 to 1.
     pub progress: f64,
+    /// It is there while lost results are being made again, and changes as that goes on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recomputing: Option<u64>,
     /// Whether etcd vouched for this. If not, it is what one node knows: true, but perhaps behind.
     pub confirmed: bool,
     /// The round that it went on from when the cluster was recovered. Clients may have been shown more before that.
@@ -282,6 +288,7 @@ impl From<JobStatus> for JobView {
             reason,
             saved_round: status.saved_round,
             progress: super::events::progress(&status),
+            recomputing: status.recomputing,
             confirmed: status.confirmed,
             recovered_at: status.recovered_at,
             twin_of: status.twin_of.map(|job| job.to_string()),

@@ -11,6 +11,7 @@ use seamline_job::{Model, Opened, Task, Upload, is_url};
 
 use super::{Client, Place};
 use crate::api::{Error, EstimateView, Input, JobId, JobRequest};
+use crate::request_hashes::hash_of;
 
 const PIECES_IN_FLIGHT: usize = 4;
 const PARTS_IN_FLIGHT: usize = 16;
@@ -59,7 +60,8 @@ impl Client {
             let task = Task::new(request.goal, &request.config, &about)?;
             let refusal =
                 format!("{} is too large to upload; try larger tiles, or a path that every node can read", about.name);
-            let plan = Upload::plan(&opened, about, &task).ok_or(Error::Refused(refusal))?;
+            let mut plan = Upload::plan(&opened, about, &task).ok_or(Error::Refused(refusal))?;
+            plan.described_as = Some(hash_of(model));
             request.model = Input::Uploaded(plan.clone().into());
             let names = vec![Vec::new(); plan.pieces() as usize].into();
             transfer = Some(Transfer { source: Arc::new((plan, opened)), names });

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Place;
 use super::nodes::{broken, send};
-use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote, UNAVAILABLE_MAX};
+use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote};
 use crate::api::{Error, JobId};
 use crate::machine;
 use crate::painting::Painted;
@@ -244,7 +244,7 @@ impl<'a> Dealer<'a> {
     fn put_up_with(&self, error: Error) -> Result<(), Failure> {
         let is_patient = match self.place {
             Place::Alone(..) => false,
-            Place::Cluster(remote) => remote.is_patient || self.last_progress.elapsed() < UNAVAILABLE_MAX,
+            Place::Cluster(remote) => remote.is_patient || !remote.patience_left(self.last_progress).is_zero(),
         };
         match error {
             Error::Unavailable(why) if is_patient => self.explain(why),

@@ -30,6 +30,9 @@ const UNREACHED_MAX: Duration = Duration::from_secs(10);
 /// How long a command waits for a cluster that is alive but cannot serve it, unless it has a job to see through.
 pub(super) const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
 
+/// How often a client that reads a result looks whether that is being made again.
+const RECOMPUTING_LOOK_EVERY: Duration = Duration::from_secs(10);
+
 /// A node holds a request for 12 s before it refuses it. So an attempt that begins this near the end of that wait is cut
 /// off there, if several have failed before it. Any other runs its course, since it may be a long transfer.
 const LAST_ATTEMPTS: Duration = Duration::from_secs(15);
@@ -61,6 +64,8 @@ pub(super) struct Remote {
     /// Is told why a request has to wait.
     pub explain: Box<dyn Fn(&str) + Send + Sync>,
     has_reached: Cell<bool>,
+    /// When a lost result that it waits for was last seen to get further.
+    recomputed_at: Cell<Instant>,
     /// The reasons that it has been told since a request was last met, and when it was last told one.
     explained: RefCell<(BTreeSet<String>, Option<Instant>)>,
 }
@@ -72,6 +77,7 @@ impl Remote {
             is_patient: false,
             explain: Box::new(|_| ()),
             has_reached: false.into(),
+            recomputed_at: Instant::now().into(),
             explained: RefCell::default(),
         })
     }
@@ -97,7 +103,7 @@ impl Remote {
             let mut why = self.nodes.excuse().unwrap_or_else(|| "no node answers".into());
             if let Some(node) = self.node(start).await? {
                 let answer = self.nodes.while_alive(&node, self.aloud(&node, attempt(&node)));
-                let left = UNAVAILABLE_MAX.saturating_sub(start.elapsed());
+                let left = self.patience_left(start);
                 let is_cut_off = !self.is_patient && failures >= FAILURES_BEFORE_CUTOFF && left < LAST_ATTEMPTS;
                 let limit = if is_cut_off { left + CUTOFF_GRACE } else { Duration::MAX };
                 match timeout(limit, answer).await.unwrap_or(Err(Error::Unavailable(last_refusal))) {
@@ -113,7 +119,7 @@ impl Remote {
                 }
                 self.nodes.leave(&node);
             }
-            if !self.is_patient && start.elapsed() > UNAVAILABLE_MAX {
+            if !self.is_patient && self.patience_left(start).is_zero() {
                 return Err(Error::Unavailable(format!("{} is unavailable: {why}", self.nodes.name)));
             }
             if start.elapsed() > EXPLAIN_AFTER && self.has_reached.get() {
@@ -121,6 +127,24 @@ impl Remote {
             }
             sleep(wait).await;
             wait = (wait * 2).min(RETRY_AFTER_MAX);
+        }
+    }
+
+    /// How much longer a command waits for something of which nothing has come `since`.
+    pub fn patience_left(&self, since: Instant) -> Duration {
+        UNAVAILABLE_MAX.saturating_sub(since.max(self.recomputed_at.get()).elapsed())
+    }
+
+    /// Renews that patience for as long as a job's lost results get nearer to being made again.
+    pub async fn watch_recomputing(&self, job: JobId) -> ! {
+        let (path, mut seen) = (format!("jobs/{job}"), BTreeSet::new());
+        loop {
+            sleep(RECOMPUTING_LOOK_EVERY).await;
+            let Ok(Some(node)) = self.nodes.choose().await else { continue };
+            let status = self.nodes.while_alive(&node, json(self.nodes.request(&node, Method::GET, &path))).await;
+            if status.is_ok_and(|job: JobView| job.recomputing.is_some_and(|step| seen.insert(step))) {
+                self.recomputed_at.set(Instant::now());
+            }
         }
     }
 

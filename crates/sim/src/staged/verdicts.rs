@@ -3,7 +3,7 @@
 use seamline_model::{InputError, TileId};
 use seamline_protocol::{JobState, Request};
 
-use super::{config, job};
+use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
 use crate::fault::Fault;
@@ -69,6 +69,41 @@ fn a_lost_result_is_made_again_after_an_attempt_has_failed() -> Result<(), Viola
             world.run_for(60)?;
             assert_eq!(world.cluster.hosts.iter().any(holds_result), error.is_none());
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_changed_input_fails_its_job_though_one_node_is_too_small_to_try_it() -> Result<(), Violation> {
+    let toy = Toy::in_a_row(6, 12).with_states_of(2 << 20);
+    let mut world = World::staged(config(3), 3, vec![job("toy", toy, SECOND)]);
+    world.run_until(|world| world.known[0].round >= 1)?;
+    world.scenario.config.profile.memory = 4 << 20;
+    world.add_host();
+    world.scenario.jobs[0].source.change();
+    refuse(&world.cluster.hosts, Some(InputError::Changed("it has changed".into())));
+    (0..3).try_for_each(|host| world.kill(host, SECOND).map(drop))?;
+    world.run_until(|world| matches!(world.known[0].ending, Some(JobState::Failed(_))))
+}
+
+#[test]
+fn a_result_is_not_called_lost_while_a_node_that_may_have_it_is_away() -> Result<(), Violation> {
+    let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    let (id, truth) = (world.scenario.jobs[0].id(), &world.scenario.jobs[0].truth);
+    let request = Request::Outputs(id, truth.decision(truth.last_round()).unwrap().best_round, vec![TileId(0)]);
+    let holds_result = |host: &Host| host.process.as_ref().is_some_and(|it| it.node.holds_result(id, 0));
+    let keeper = world.cluster.hosts.iter().position(holds_result).unwrap();
+    world.kill(keeper, FOR_GOOD)?;
+    world.scenario.jobs[0].source.change();
+    for (wait, is_final) in [(5, false), (world.scenario.config.absence_kept.as_secs(), true)] {
+        world.run_for(wait)?;
+        for _ in 0..8 {
+            let fetch = Client { job: 0, request: request.clone(), role: Role::Visitor };
+            world.cluster.alarm(0, Alarm::Ask(Box::new(fetch)));
+            world.run_for(10)?;
+        }
+        assert_eq!(world.has_reached("a client is told that outputs are lost"), is_final);
     }
     Ok(())
 }

@@ -316,7 +316,8 @@ impl JobOptions {
         let JobOptions { resources, on, .. } = self;
         let usual = JobRequest::new(self.goal, Input::Described(model.clone().into()), settings.clone());
         JobRequest {
-            key: on.key.clone().unwrap_or(usual.key),
+            // A dry run is of a new job.
+            key: on.key.clone().filter(|_| !self.dry_run).unwrap_or(usual.key),
             name: on.name.clone(),
             share: on.share.clone(),
             forget_after_seconds: on.forget_after.map(|age| age.seconds),

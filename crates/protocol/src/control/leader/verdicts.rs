@@ -3,7 +3,7 @@
 //! | Error | It ends the job |
 //! |---|---|
 //! | Work on the input has found it invalid or changed | At once |
-//! | The input is invalid or changed when it is opened | If no node can open it, and most say this. A machine may have a copy of its own |
+//! | The input is invalid or changed when it is opened | If most say this, and the others cannot open it or are too small. A machine may have a copy of its own |
 //! | It kills its processes | If it does so on several machines, or on all that can try. A machine may kill them for reasons of its own |
 //! | It cannot be read, or is too large for the node | Never |
 //!
@@ -17,6 +17,7 @@ use seamline_model::InputError;
 use super::jobs::{Job, Jobs, Rewind};
 use super::nodes::Nodes;
 use crate::api::JobId;
+use crate::job::plan::job_memory;
 use crate::job::view::Place;
 use crate::runtime::context::Context;
 
@@ -53,10 +54,29 @@ pub fn take_lack_of_runners(cx: &mut Context, nodes: &Nodes, job: &mut Job) {
         .values()
         .filter(|peer| peer.unpinned.contains(&id) == job.draft.is_unpinned())
         .filter_map(|peer| peer.input_error(id));
-    let of_input: Vec<_> = errors.filter(|it| matches!(it, InputError::Invalid(_) | InputError::Changed(_))).collect();
-    if 2 * of_input.len() > nodes.up.len() && !nodes.up.values().any(|peer| peer.can_run(id)) {
+    let of_input: Vec<_> = errors.filter(|it| blames_input(it)).collect();
+    let have_all_tried = 2 * of_input.len() > nodes.up.len() && !nodes.up.values().any(|peer| peer.can_run(id));
+    if have_all_tried || judges_if_the_rest_is_too_small(nodes, job).is_some_and(|judges| 2 * of_input.len() > judges) {
         fail_if_at_work(cx, job, of_input[0].clone());
     }
+}
+
+/// How many nodes are large enough to try a job, if none is down and those that do not blame its input could never hold it. They
+/// are then given no work, so their word would never come.
+fn judges_if_the_rest_is_too_small(nodes: &Nodes, job: &Job) -> Option<usize> {
+    let plan = job.plan().filter(|_| nodes.view().members.iter().all(|member| member.up))?;
+    let room = |place: &Place| {
+        let memory = job_memory(nodes.profile(*place).memory);
+        if plan.has_room_for_any_shard(memory) { plan.shards_in(memory) } else { 0 }
+    };
+    let rest =
+        nodes.up.iter().filter(|(_, peer)| peer.input_error(job.committed.job).is_none_or(|it| !blames_input(it)));
+    let shards = rest.map(|(place, _)| room(place)).fold(0, u64::saturating_add);
+    (shards < u64::from(plan.shards)).then(|| nodes.up.keys().filter(|place| room(place) > 0).count())
+}
+
+fn blames_input(error: &InputError) -> bool {
+    matches!(error, InputError::Invalid(_) | InputError::Changed(_))
 }
 
 /// Work that was done ahead of a job's end does not count against it.

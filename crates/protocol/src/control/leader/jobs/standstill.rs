@@ -34,6 +34,13 @@ impl Job {
         loads.filter(|load| load.frontier == self.frontier).map(|load| u64::from(load.tiles_done)).sum()
     }
 
+    /// See [`JobStatus::recomputing`](crate::JobStatus::recomputing).
+    pub fn recomputing(&self, nodes: &Nodes) -> Option<u64> {
+        let is_remade = self.committed.has_ended() && (self.stuck.is_some() || self.committed.is_rewound());
+        let rounds = u64::from(self.frontier) + self.stuck.map_or(0, |(reach, _)| reach);
+        self.plan().filter(|_| is_remade).map(|plan| rounds * u64::from(plan.outline.tiles) + self.tiles_done(nodes))
+    }
+
     /// The most tiles that make so many thousandths of a round, rounded down.
     fn most_tiles_in(&self, thousandths: u16) -> u64 {
         let tiles = self.plan().map_or(0, |plan| u64::from(plan.outline.tiles));

@@ -1,0 +1,45 @@
+//! Recognises a repeated request whose spec differs from its job's: the model was uploaded only one of the two times, or
+//! from another temporary folder.
+
+use std::num::NonZeroU64;
+
+use seamline_protocol::JobStatus;
+
+use crate::api::{Error, JobRequest, JobView};
+use crate::request_hashes::RequestHashes;
+use crate::service::{Intent, Service};
+use crate::submission::key_of;
+
+impl Service {
+    /// The job that a refused request only repeats, or else the refusal.
+    async fn repeated_job(&self, request: &JobRequest, refusal: Error) -> Result<JobStatus, Error> {
+        let hashes = RequestHashes::of(request);
+        if !matches!(refusal, Error::Invalid(_) | Error::Unreadable(_)) || !hashes.know_model() {
+            return Err(refusal);
+        }
+        let job = self.job_with_key(key_of(&self.user.claim(request.priority)?, request)).await?;
+        job.filter(|job| hashes.are_met_by(job)).ok_or(refusal)
+    }
+
+    /// A repeat passes the check, so that its client uploads nothing.
+    pub async fn check_unless_repeated(&self, request: JobRequest) -> Result<(), Error> {
+        match self.prepare(request.clone(), Intent::Check).await {
+            Ok(_) => Ok(()),
+            Err(refusal) => self.repeated_job(&request, refusal).await.map(drop),
+        }
+    }
+
+    /// See [`Service::submit_with_usual_lifetime`].
+    pub async fn submit_unless_repeated(
+        &self,
+        request: JobRequest,
+        usual: Option<NonZeroU64>,
+    ) -> Result<JobView, Error> {
+        let status = match self.submit_with_usual_lifetime(request.clone(), usual).await {
+            Ok(job) => return Ok(job),
+            Err(refusal) => self.repeated_job(&request, refusal).await?,
+        };
+        self.check_first_share(key_of(&status.claim, &request), &request.share).await?;
+        self.conclude_submission(status, &request.share, request.forget_after_seconds).await
+    }
+}

@@ -1,0 +1,51 @@
+//! What tells whether two requests ask for the same job, however their models travel.
+
+use seamline_protocol::JobStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Input, JobRequest};
+
+/// Hashes of what a request asks for. A job's are kept in its description, of which clients are not shown this part.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct RequestHashes {
+    task_hash: String,
+    output_hash: Option<String>,
+    /// That of the files' names and versions, if the client has described them.
+    files_hash: Option<String>,
+    /// That of their content, if it has uploaded that.
+    upload_hash: Option<String>,
+}
+
+pub(crate) fn hash_of(value: &impl Serialize) -> String {
+    blake3::hash(&serde_json::to_vec(value).expect("it travels as JSON")).to_hex()[..32].into()
+}
+
+impl RequestHashes {
+    pub fn of(request: &JobRequest) -> RequestHashes {
+        let (files_hash, upload_hash) = match &request.model {
+            Input::Named(_) => (None, None),
+            Input::Described(model) => (Some(hash_of(model)), None),
+            Input::Uploaded(upload) => (upload.described_as.clone(), Some(hash_of(&upload.nameless()))),
+        };
+        let task_hash = hash_of(&(&request.engine, request.goal, &request.config));
+        RequestHashes { task_hash, output_hash: request.output.as_ref().map(hash_of), files_hash, upload_hash }
+    }
+
+    /// Whether they tell anything of the model.
+    pub fn know_model(&self) -> bool {
+        self.files_hash.is_some() || self.upload_hash.is_some()
+    }
+
+    /// Whether the job gives all that the request asks for.
+    pub fn are_met_by(&self, job: &JobStatus) -> bool {
+        let first: RequestHashes = serde_json::from_slice(&job.description).unwrap_or_default();
+        let has_model = match (&self.upload_hash, &first.upload_hash) {
+            (Some(now), Some(then)) => now == then,
+            _ => self.files_hash.is_some() && self.files_hash == first.files_hash,
+        };
+        has_model
+            && self.task_hash == first.task_hash
+            && (self.output_hash.is_none() || self.output_hash == first.output_hash)
+    }
+}

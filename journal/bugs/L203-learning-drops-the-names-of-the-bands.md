@@ -6,8 +6,10 @@
 
 **Cause.** Only `label --scores` made a legend of the bands' names.
 
-**Fix.** Annotations are checked against those names, and weights without a legend take them from the scores that they label. The weights file does not keep them as a legend: a later legend with other names and codes would then be refused.
+**Fix.** Annotations are checked against those names, and so are pins and an earlier map under weights without a legend. The weights file does not keep them as a legend: a later legend with other names and codes would then be refused.
 
 **Test.** `test_the_names_of_a_networks_bands_serve_without_a_legend`.
 
-**Cost.** Such a map now has a legend, so one from an earlier release may have to be labeled afresh before it can be updated.
+**What failed.** At first the map took those names too. That caused [X243](X243-bands-misnamed-learned-classes.md) and [X245](X245-an-earlier-map-under-weights.md), and was undone.
+
+**Cost.** Such a map names no class, and polygon pins cannot name one, unless there is a legend.

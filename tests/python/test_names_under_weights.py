@@ -18,6 +18,10 @@ def legend(names):
     return {"classes": [{"name": name} for name in names]}
 
 
+def names_in(path):
+    return {it.get("name") for it in seamline.areas(path)["classes"]}
+
+
 def learn(features, annotations=None, **how):
     annotations = annotations or rasters.write("truth.tif", TRUTH)
     seamline.learn(features, "weights.json", annotations=annotations, threads=1, **how)
@@ -41,8 +45,24 @@ def test_the_names_of_a_networks_bands_serve_without_a_legend():
     learn(scores, scores="logits")
     with pytest.raises(seamline.BadInput, match="has the code"):
         seamline.label(scores, weights="weights.json", pins=recoded, threads=1)
+    with pytest.raises(seamline.BadInput, match="has the code"):
+        seamline.label(scores, weights="weights.json", previous=recoded, threads=1)
     seamline.label(scores, "map.tif", weights="weights.json", threads=1)
-    assert [it["name"] for it in seamline.areas("map.tif")["classes"]] == NAMES
+    assert not names_in("map.tif") & set(NAMES)
+    seamline.label(scores, "named.tif", weights="weights.json", legend=legend(NAMES), threads=1)
+    assert [it["name"] for it in seamline.areas("named.tif")["classes"]] == NAMES
     translated = {"classes": [{"name": name, "value": code} for code, name in enumerate(["eau", "bois", "ville"], 1)]}
     seamline.label(scores, "carte.tif", weights="weights.json", legend=translated, threads=1)
     assert (rasters.read("carte.tif") == rasters.read("map.tif") + 1).all()
+
+
+@pytest.mark.parametrize(
+    ("bands", "names", "codes"), [(2 * LOGITS[0] - 3, ["water"], [0, 1, 1]), (LOGITS, NAMES, [1, 0, 2])], ids=["1", "3"]
+)
+def test_the_name_of_a_band_goes_to_no_other_class_of_the_annotations(bands, names, codes):
+    with rasterio.open(scores := rasters.write("logits.tif", bands), "r+") as file:
+        file.descriptions = names
+    learn(scores, rasters.write("recoded.tif", truth := np.uint8(codes)[TRUTH]), scores="logits")
+    seamline.label(scores, "map.tif", weights="weights.json", threads=1)
+    assert (rasters.read("map.tif") == truth).mean() > 0.9
+    assert not names_in("map.tif") & set(names)

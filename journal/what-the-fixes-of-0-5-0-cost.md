@@ -61,6 +61,7 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Availability | A job pauses, where it failed, if [its object is deleted](bugs/D8-one-404.md) or [no node has the memory to open it](bugs/D3-one-nodes-trouble-ended-a-job.md) | Not measured |
 | Availability | A Zarr in a store [cannot be opened](bugs/P7-labels-under-other-names.md) during three steps of its replacement, or after a kill until that is finished | Not measured |
 | Availability | A store that ignores the conditions of both copies and multipart uploads [replaces nothing](bugs/Q38-a-file-that-takes-the-name.md), and takes no detached job and no file of over 1 GiB | Does not apply |
+| Availability | A published update [cannot be repeated with `--certificate`](bugs/X242-a-repeat-without-its-certificate.md) under its key or state folder | Does not apply |
 | Formats | The [disk format](bugs/a-format-that-changed-under-its-number.md) goes from 5 to 7. Old data still opens, but an earlier release refuses a folder that this one has opened | Does not apply |
 | Formats | The log beside an output [has format 2](bugs/P2-a-restored-correction.md), which earlier releases cannot read, so all its writers must be upgraded together | Does not apply |
 | Formats | The leader's key has [a digest of all records](bugs/O12-single-keys-of-etcd.md), and a job's state says whether [its results have moved to the store](bugs/K3-earlier-jobs-and-an-added-store.md) | About 100 bytes of the leader's memory for each key, by estimate |

@@ -660,8 +660,12 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X203: A window's map gave way to a small part of itself](X203-a-part-of-a-window.md)
 - [X204: counts of recoveries do not order a revocation and a token](X204-counts-of-recoveries-are-no-order.md)
 - [X206: a node that missed the upgrade can still recover the cluster](X206-an-old-node-recovers-an-upgraded-cluster.md)
+- [X241: A restored Zarr with a NaN attribute could not be read](X241-a-restored-zarr-with-nan.md)
+- [X242: A repeated update succeeded without its certificate](X242-a-repeat-without-its-certificate.md)
 - [X243. The bands' names went to the wrong classes of learned weights](X243-bands-misnamed-learned-classes.md)
+- [X244: A failed run deleted the kept map's confidence](X244-a-failed-run-and-its-confidence.md)
 - [X245. An earlier map under weights could not be updated](X245-an-earlier-map-under-weights.md)
+- [X246: Some published updates cannot be repeated](X246-updates-that-cannot-be-repeated.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

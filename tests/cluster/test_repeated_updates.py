@@ -31,3 +31,18 @@ def test_an_update_is_repeated_only_while_its_own_files_are_in_place(identity, t
     assert disk.run(*update, *identity, "--tolerance", 0.5).returncode == 2
     jobs.output_of(disk.run(*update))
     assert disk.run(*update, *identity).returncode == 2
+
+
+@pytest.mark.parametrize(
+    "flags", [pytest.param(["--upload"], marks=pytest.mark.known_bug("X246")), pytest.param([], id="control")]
+)
+def test_a_detached_update_of_an_upload_can_be_repeated(folders, tmp_path, flags):
+    (root := tmp_path / "root").mkdir()
+    on = "--cluster", folders().up("--nodes", 1, "--threads", 1, "--allow-write", root, roots=[]).folder, "--json"
+    scores = rasters.write(root / "scores.tif", rasters.speckled(1, 40, 40)[1])
+    jobs.succeed(*(label := ("label", scores, *rasters.LOGITS, "-o", root / "map.tif")))
+    pins = rasters.write(root / "pins.tif", np.ones((9, 9), np.uint8))
+    update = *label, "--update", "--pins", pins, "--key", "monday", "--detach", *flags, *on
+    job = jobs.events_of(jobs.succeed(*update))[-1]["job"]
+    jobs.succeed("watch", job, *on)
+    assert jobs.events_of(jobs.succeed(*update))[-1]["job"] == job

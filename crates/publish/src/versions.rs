@@ -144,9 +144,15 @@ impl Log {
 
     /// Publishes a copy of a kept version as the next one. The output stays its user's.
     pub fn restore(&self, kept: &Listed) -> Result<Published, OutputError> {
+        self.bring_back(kept, false)
+    }
+
+    /// The same. Nothing expires if it [`is_companion`](Draft::is_companion).
+    fn bring_back(&self, kept: &Listed, is_companion: bool) -> Result<Published, OutputError> {
         let version = kept.version.clone().unwrap_or_default();
         let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
         let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
+        draft.is_companion = is_companion;
         if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
             return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
         }
@@ -262,6 +268,6 @@ impl Draft {
         let is_last = !has_company && !log.tail.is_pending && log.current().is_some_and(|it| it.draft == own);
         let Some(previous) = log.tail.previous.as_ref().filter(|it| is_last && is_wanted(it)) else { return Ok(()) };
         let kept = log.versions().map_err(failed)?.into_iter().find(|it| it.version.as_ref() == Some(previous));
-        kept.map_or(Ok(()), |kept| log.restore(&kept).map(drop))
+        kept.map_or(Ok(()), |kept| log.bring_back(&kept, true).map(drop))
     }
 }

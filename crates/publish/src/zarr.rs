@@ -151,14 +151,25 @@ pub(crate) fn has_same_meaning(old: &Metadata, new: &Metadata, array: &str) -> b
     of_array.into_iter().chain(of_classes).chain(GRID).all(|field| value(old, field) == value(new, field))
 }
 
+/// Consolidated metadata with one entry replaced. Python writes `NaN` and `Infinity` there, which JSON lacks.
+fn with_entry(index: &[u8], key: &str, entry: Value) -> Option<String> {
+    let text = std::str::from_utf8(index).ok()?;
+    // Unused numbers stand in for those words meanwhile. Each has a single 8, so no digits beside it make another.
+    let numbers = (800_000_000_000_000_001u64..900_000_000_000_000_000).map(|it| it.to_string());
+    let mut unused = numbers.filter(|it| !it[1..].contains('8') && !text.contains(it));
+    let (nan, infinity) = (unused.next()?, unused.next()?);
+    let mut index: Value = serde_json::from_str(&text.replace("NaN", &nan).replace("Infinity", &infinity)).ok()?;
+    index.get_mut("metadata")?.as_object_mut()?.insert(key.into(), entry);
+    Some(format!("{index:#}\n").replace(&nan, "NaN").replace(&infinity, "Infinity"))
+}
+
 /// Gives an array the other separator, and says in which folder it lies.
 pub(crate) fn switch_names(metadata: &mut Metadata, suffix: &str) -> String {
     let mut array = json(metadata, suffix).expect("it is an array");
     array[SEPARATOR] = if has_slash(metadata, suffix) { "." } else { "/" }.into();
     metadata.insert(suffix.into(), format!("{array:#}\n").into());
-    if let Some(mut index) = json(metadata, CONSOLIDATED).filter(|index| index["metadata"].is_object()) {
-        index["metadata"][&suffix[1..]] = array;
-        metadata.insert(CONSOLIDATED.into(), format!("{index:#}\n").into());
+    if let Some(index) = metadata.get(CONSOLIDATED).and_then(|index| with_entry(index, &suffix[1..], array)) {
+        metadata.insert(CONSOLIDATED.into(), index.into());
     }
     suffix.trim_end_matches(".zarray").into()
 }

@@ -28,6 +28,13 @@ impl JobOptions {
         let Some((files, written)) = to.holds_update(&best.task, best.report_for_files())?.filter(|_| is_alike) else {
             return Ok(None);
         };
+        if self.files.certificate.is_some() {
+            return Err(Failure::BadInput(
+                "this update has published its map already, and a repeat makes no certificate; leave out --certificate, \
+                 or run it without that --key or --state"
+                    .into(),
+            ));
+        }
         if self.on.cluster.is_some() {
             frontend.event(&json!({"event": "submitted", "job": job.to_string()}))?;
         }

@@ -127,11 +127,13 @@ def write_number(number: int, start: str = "") -> Callable[[Request], bool]:
     return lambda it: is_write(it) and it.key.startswith(start) and next(count) == number
 
 
-def nights_shown(path: Path, nights: list[Night]) -> list[str | None]:
+def nights_shown(path: Path, nights: list[Night], is_cut_short: bool = False) -> list[str | None]:
     """For each kind of reader, the night whose map it gets, or None for an error. It must get no mixture."""
+    has_withheld: list[bool] = []
 
     def texts_of(*attributes: Mapping[Any, Any]) -> list[str]:
-        """Attributes may be withheld if they say so. Those that are left must be right."""
+        """After a writer was cut short, attributes may be withheld if they say so. Those that are left must be right."""
+        has_withheld.append(any(WITHHELD in it for it in attributes))
         shown = lambda it: str({key: value for key, value in it.items() if key != WITHHELD})
         is_telling = lambda it: WITHHELD not in it or any(night.name in shown(it) for night in nights)
         return [shown(it) for it in attributes if is_telling(it)]
@@ -154,6 +156,7 @@ def nights_shown(path: Path, nights: list[Night]) -> list[str | None]:
             labels, texts = read(*how)
         except Exception:
             return None
+        assert is_cut_short or not any(has_withheld), "attributes are withheld"
         [name] = [night.name for night in nights if np.array_equal(labels, night.labels)]
         assert all(name in text for text in texts), f"the labels of {name} come with {texts}"
         return name

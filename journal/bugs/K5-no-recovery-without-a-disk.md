@@ -6,7 +6,7 @@
 
 **Cause.** The arbiter's name comes from the cluster's identity, which only the disks had.
 
-**Fix.** The arbiter now names its owner: the hash of the cluster's authority, and its `--cluster-id`. Where no survivor has an identity, a recovery takes that of the one arbiter with this owner. It refuses if there are several, and names them. An arbiter that an earlier release has left has no owner, and is taken only if it is alone in the store.
+**Fix.** The arbiter now names its owner: the hash of the cluster's authority, and its `--cluster-id`. Where no survivor has an identity, a recovery takes that of the one arbiter with this owner. It refuses if there are several, and names them. An arbiter that an earlier release has left has no owner, and is [never taken](X223-a-recovery-takes-anothers-cluster.md).
 
 **An option that lost.** To take any arbiter that is alone would let a mistyped URL fence off somebody else's living cluster.
 

@@ -94,7 +94,7 @@ def test_a_writer_that_is_killed_on_a_real_server_leaves_one_whole_version(real_
         is_fatal = lambda *request, count=count, step=step: is_at_out(*request) and next(count) >= step * stride
         if not kill_at(is_fatal, real_s3, *night.command, "-o", url):
             break
-        assert all(nights_shown(real_s3.download(tmp_path / f"{step}-killed") / name, nights))
+        assert all(nights_shown(real_s3.download(tmp_path / f"{step}-killed") / name, nights, is_cut_short=True))
         succeed("versions", url, env=env)
         assert len(set(nights_shown(real_s3.download(tmp_path / f"{step}-finished") / name, nights)) - {None}) == 1
     succeed(*night.command, "-o", url, env=env)

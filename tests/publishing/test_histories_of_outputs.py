@@ -93,7 +93,7 @@ class History:
                     self.folder.remove(file)
 
     def shown(self):
-        return nights_shown(self.folder.now() / self.name, self.nights)
+        return nights_shown(self.folder.now() / self.name, self.nights, is_cut_short=True)
 
     def check(self):
         files, shown, now = self.folder.files(), set(self.shown()), self.folder.now()

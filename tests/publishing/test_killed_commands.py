@@ -81,7 +81,7 @@ def test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read(store, night
     store.publish("map.zarr", nights[0])
     is_fatal = lambda it: it.command == "PUT" and it.key == "map.zarr/.zattrs"
     store.kill_at(is_fatal, *nights[1].command, "-o", store.url("map.zarr"))
-    assert all(nights_shown(store.now() / "map.zarr", nights))
+    assert all(nights_shown(store.now() / "map.zarr", nights, is_cut_short=True))
 
 
 @needs_strace

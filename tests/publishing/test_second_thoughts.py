@@ -128,7 +128,7 @@ def test_a_killed_writers_zarr_can_be_read_after_the_hidden_folder_is_cleared(st
         if name.startswith(removed):
             store.remove(name)
     assert "current" in store.kept("map.zarr").values()
-    assert set(nights_shown(store.now() / "map.zarr", nights)) == {"night0"}
+    assert set(nights_shown(store.now() / "map.zarr", nights, is_cut_short=True)) == {"night0"}
 
 
 @pytest.mark.parametrize("heeds", ["of puts", "of puts and uploads"])

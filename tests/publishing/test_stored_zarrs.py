@@ -60,7 +60,7 @@ def test_a_killed_writer_leaves_no_mixture_and_its_install_can_be_finished(store
         store.bucket.objects = dict(before)
         if not store.kill_at(write_number(number, OUT), *nights[1].command, "-o", store.url(OUT)):
             break
-        assert all(nights_shown(store.now() / OUT, nights))
+        assert all(nights_shown(store.now() / OUT, nights, is_cut_short=True))
         assert store.kept(OUT) == {"1": "previous", "2": "current"}
         assert set(nights_shown(store.now() / OUT, nights)) == {"night1"} and not is_anything_withheld(store)
     assert number > 10
@@ -78,9 +78,9 @@ def test_an_install_that_can_never_be_finished_leaves_a_map_that_all_can_read_an
     for name in store.files():
         if name.startswith(removed):
             store.remove(name)
-    assert all(nights_shown(store.now() / OUT, nights))
+    assert all(nights_shown(store.now() / OUT, nights, is_cut_short=True))
     assert store.kill_at(write_number(1, f"{OUT}/labels/0"), *nights[2].command, "-o", store.url(OUT))
-    assert any(nights_shown(store.now() / OUT, nights))
+    assert any(nights_shown(store.now() / OUT, nights, is_cut_short=True))
     store.publish(OUT, nights[3])
     assert set(nights_shown(store.now() / OUT, nights)) == {"night3"} and not is_anything_withheld(store)
 

@@ -79,8 +79,7 @@ impl Arbiter {
                 found.extend(self.read(&format!("{FOLDER}/{name}"))?);
             }
         }
-        let is_only_one = found.len() == 1;
-        found.retain(|it| it.owner.as_ref().map_or(is_only_one, |owner| *owner == self.owner));
+        found.retain(|it| it.owner.as_ref() == Some(&self.owner));
         let (url, names) = (self.folder.url(), Vec::from_iter(found.iter().map(|it| name_of(it.cluster()))).join(", "));
         match &found[..] {
             [own] => Ok(own.cluster().clone()),

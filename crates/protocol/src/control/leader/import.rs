@@ -189,6 +189,15 @@ impl Import {
             }
             state.sharing = self.sharing_beside(cx, &state.sharing);
         });
+        // The disks have dropped the results that the other side has moved.
+        let end = (job.draft.len(), job.draft.last_round().map(|last| last.digest));
+        let has_same_end = job.draft.has_ended() && end == (self.offer.rounds, self.offer.digest);
+        if has_same_end && self.offer.state.moved_to.is_some_and(|store| Some(store) == cx.store.id) {
+            job.draft.update(|state| {
+                state.summary = state.summary.take().or_else(|| self.offer.state.summary.clone());
+                state.moved_to = self.offer.state.moved_to;
+            });
+        }
         if self.offer.state.outcome == Outcome::Cancelled {
             job.draft.cancel();
         }

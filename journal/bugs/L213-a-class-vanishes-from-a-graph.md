@@ -9,3 +9,5 @@ A tester of learning and the numbers annotated three of the four classes of some
 **Not chosen.** To let the graph's own scores decide on that label, as `--scores` does for a raster. Nothing says that they are a network's: where they are 0 or a weak prior, the label would win against all the features.
 
 **Tests.** `tests/python/test_learning_from_parcels.py`.
+
+The refusal of a single annotated class at first struck the built-in graphs too, and so the simulator's tiny ones. It now concerns only files, as for scenes.

@@ -173,7 +173,8 @@ impl GraphModel {
             warm = origin.warm(weights, &digest, problem, config);
         }
         let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
-        if plan.class_variables.iter().filter(|&&count| count > 0).count() == 1 && !options.is_trusted {
+        let has_one_class = plan.class_variables.iter().filter(|&&count| count > 0).count() == 1;
+        if has_one_class && !options.is_trusted && !source.files().is_empty() {
             return Err(InputError::Invalid(format!(
                 "only one class is annotated in {}, so there is nothing to tell apart; annotate the others too. To \
                  learn anyway, give --trust-input",

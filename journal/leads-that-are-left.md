@@ -39,3 +39,18 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 ## What the last record did not check
 
 An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults, was made before these fixes. It showed no wrong bit and no loss. It had no true power cut, no failing or full disk, no wrong clock and no delay. It did not check promises 3 and 27 directly, recoveries without a store, your own etcd, upgrades, turnover, most deadlines, fair shares, roots, browsers, or a map that is read while it is written.
+
+## Around the latest fixes
+
+- `patches/one-account-of-room.patch`, in this folder, is the redesign for B2, B3, B6, B8 and G5, on top of d8c6258b. It is not merged. Seed 32000000194 hangs with it, B8 is shown only in the simulator, and most tests of clusters have not been run on it.
+- The simulator's seeds 420001502, 16620006610 and 8007155237 pass, but may no longer take their old course.
+- `user confirm` goes by a count of recoveries, which [does not order two branches](bugs/X204-counts-of-recoveries-are-no-order.md).
+- The tests' rigs run `user confirm` whenever it is asked for, so they would not notice a needless suspension.
+- The generated histories of `publish` excuse any late copy after a kill, or on a flaky store.
+- A power cut just after a voter's removal twice kept an automatic recovery from beginning.
+- A user whom only the missing machines know cannot be revoked.
+- With many clients polling lost results, the final refusal had not come after 65 s.
+- `object_store` panics if the error of a batch names a key that was not asked for.
+- A worker that is forked during a call can still hang where `memfd_create` is forbidden.
+- Weights for one band named "water" accepted one named "building". A map of 20 unnamed classes is refused as a guide.
+- A large raster of percent with one stray byte above 100 passes for bytes.

@@ -41,6 +41,10 @@ pub(crate) struct Index {
     /// Whether the tiles' hashes of their input cover what its bytes stand for.
     #[serde(default)]
     pub hashes_logits: bool,
+    /// Whether a class that was ruled out stayed so under weights and the filter. One release brought this, and a
+    /// confidence without the cost of change.
+    #[serde(default)]
+    pub keeps_masks: bool,
     /// How its job has ended, if it had.
     pub status: Option<Status>,
     /// Of the labels that were proved, and of the map's.
@@ -80,6 +84,7 @@ impl Index {
             fraction_bits,
             section_side,
             hashes_logits: true,
+            keeps_masks: true,
             status: None,
             digests: Default::default(),
             layers: None,

@@ -164,6 +164,7 @@ impl Revising<'_> {
             it.version.about[RESULT] == self.parent.version.about[RESULT]
                 && it.version.about.get(RUN).is_some_and(|run| *run == self.parent.version.about[RUN])
                 && it.version.about["measure"] == json!(measure)
+                && self.index.keeps_masks
                 && it.is_as_written().unwrap_or(false)
         });
         let repaint = &|block: Rect, values: &mut [u8]| {

@@ -84,6 +84,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     }
     let is_outdated = fingerprints().any(|it| it != edges.fingerprint())
         || about.fraction_bits != index.fraction_bits
+        || (!index.keeps_masks && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
         || (!index.hashes_logits && is_in_bytes(&*grid)?);
     if !is_as_written? {
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;

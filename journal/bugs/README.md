@@ -660,12 +660,18 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X203: A window's map gave way to a small part of itself](X203-a-part-of-a-window.md)
 - [X204: counts of recoveries do not order a revocation and a token](X204-counts-of-recoveries-are-no-order.md)
 - [X206: a node that missed the upgrade can still recover the cluster](X206-an-old-node-recovers-an-upgraded-cluster.md)
+- [X221: a result that has moved to the store is lost by a restore of your own etcd](X221-a-moved-result-after-a-restore.md)
+- [X222: one node's wrong `--store` still binds or halts a cluster that is recovered](X222-a-wrong-store-flag-in-a-recovery.md)
+- [X223: a recovery without disks takes over another's living cluster of an earlier release](X223-a-recovery-takes-anothers-cluster.md)
+- [X224: no automatic recovery from a disk that has missed the last one](X224-a-disk-that-missed-a-recovery.md)
+- [X225: one voter's lost key halts the cluster if another voter is away for 40 s](X225-one-damaged-voter-halts-etcd.md)
 - [X241: A restored Zarr with a NaN attribute could not be read](X241-a-restored-zarr-with-nan.md)
 - [X242: A repeated update succeeded without its certificate](X242-a-repeat-without-its-certificate.md)
 - [X243. The bands' names went to the wrong classes of learned weights](X243-bands-misnamed-learned-classes.md)
 - [X244: A failed run deleted the kept map's confidence](X244-a-failed-run-and-its-confidence.md)
 - [X245. An earlier map under weights could not be updated](X245-an-earlier-map-under-weights.md)
 - [X246: Some published updates cannot be repeated](X246-updates-that-cannot-be-repeated.md)
+- [X247: an update of an earlier map mixes two models, and two kinds of confidence](X247-an-update-inherits-the-earlier-model.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

@@ -432,10 +432,31 @@ def merged() -> Any:
         return it.contents(without_result=("split",)) | {"spare": {"job": spare} | it.result(spare, "label")}
 
 
+def parents() -> Any:
+    """A map under weights whose bands have names, and one with a cost of change and a confidence."""
+    with rasterio.open(shutil.copy(SCENE, "parents/scores.tif"), "r+") as file:
+        file.descriptions = "water", "trees", "urban"
+    run("label parents/scores.tif --scores logits --smoothing 4 -o parents/truth.tif")
+    run("learn parents/scores.tif --annotations parents/truth.tif --scores logits -o parents/weights.json")
+    with rasterio.open(SCENE) as source:
+        wide = np.tile(source.read(), (1, 1, 2100 // source.width + 1))[:, :16]
+        profile = source.profile | {"height": 16, "width": wide.shape[2]}
+    with rasterio.open("parents/wide.tif", "w", **profile) as file:
+        file.write(wide)
+    run("label parents/wide.tif --scores logits --smoothing 9 -o parents/previous.tif")
+    lines = {
+        "weighted": "label parents/scores.tif --weights parents/weights.json --tile 16",
+        "changed": "label parents/wide.tif --scores logits --previous parents/previous.tif --change-cost 1",
+    }
+    for name, line in lines.items():
+        run(f"{line} -o parents/{name}.tif --confidence parents/{name}-sure.tif")
+    return lines
+
+
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
     parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
-        RELEASE, [own_etcd, versions, updates, holes, store]
+        RELEASE, [own_etcd, versions, updates, holes, parents, store]
     )
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)

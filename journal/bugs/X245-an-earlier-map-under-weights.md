@@ -8,6 +8,6 @@
 
 **Fix.** That of [X243](X243-bands-misnamed-learned-classes.md): such a map has no legend, as before.
 
-**Test.** `test_an_earlier_map_under_weights_can_be_updated`, which runs where `SEAMLINE_PARENT_BIN` names the program of 34e2d569.
+**Test.** `test_an_earlier_map_under_weights_can_be_updated_and_is_solved_again_once`, on a stored map.
 
 **Cost.** A map that got those names from a build between the two fixes must be labeled afresh, since they may be false.

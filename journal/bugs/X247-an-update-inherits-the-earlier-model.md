@@ -17,4 +17,4 @@ Nothing warns. Also, with a legend that has codes, the update's `parent_digest` 
 
 **Fix.** The proof's index has that mark. Without it, every tile under weights or the filter is solved again, and the confidence is painted whole.
 
-**Test.** The finder's two cases, with the real old program. The project has no test of its own, since its stored maps have neither weights nor `--previous`. The `parent_digest` under a legend with codes is not mended.
+**Test.** The finder's two cases, with the real old program. The project's own are in `test_earlier_maps_under_weights.py`, on stored maps. The `parent_digest` under a legend with codes is not mended.

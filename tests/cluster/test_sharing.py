@@ -73,6 +73,7 @@ def test_a_huge_job_lets_small_ones_in_and_gives_way_to_the_nightly_run(up):
 
     nightly = cluster.ask("label", *endless, "--detach", "--priority", "high")[0]["job"]
     states((nightly, "running"), (huge, "paused"), (twin, "queued"))
-    assert nightly in cluster.status(huge)["reason"]
+    reason = cluster.status(huge)["reason"]
+    assert "it gave way to a job of a higher priority" in reason and nightly not in reason
     cluster.ask("cancel", nightly)
     states((huge, "running"), (twin, "queued"))

@@ -23,6 +23,7 @@ const EXAMPLES: &[&str] = &[
     "credentials /etc/seamline",
     "user add ada --cluster demo",
     "user list --cluster demo",
+    "user confirm --cluster demo",
     "user revoke ada --cluster demo",
     "jobs --mine --state running,queued --cluster demo",
     "nodes --cluster demo",

@@ -27,7 +27,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W6 | A recovery during an upgrade fails a finished job | **Mended:** [A120](bugs/A120-a-recovery-during-an-upgrade.md), [Q23](bugs/Q23-a-stranded-job-was-archived.md). The job pauses until a machine that saw its end is back |
 | W7 | An upgrade strands unfinished jobs, and old results give no confidence | **Open,** no test yet. [Such jobs still fail or pause](../docs/upgrading.md), though their saved rounds can be fetched |
 | W8 | A job fills the disks during an outage, and stays paused | **Mended** for its own copies: [A62](bugs/A62-a-pause-for-disk-that-outlasts-a-partition.md). **Open** for piled-up results and spare uploads: `results_are_spread_again_when_a_node_is_back`, `spare_copies_of_an_upload_go_when_nodes_are_back` |
-| W9 | A result is refused as lost while its copies are only out of reach | **Fixed** for an hour's absence, after which a node counts as gone ([W9](bugs/W9-lost-or-only-out-of-reach.md)). The refusal does not last ([E1](bugs/E1-a-failed-attempt-was-final.md)), and an input with the same bytes is taken ([Q25](bugs/Q25-the-same-bytes-under-a-new-time.md)) |
+| W9 | A result is refused as lost while its copies are only out of reach | **Open,** since its fix caused a hang ([W9](bugs/W9-lost-or-only-out-of-reach.md)). The refusal does not last ([E1](bugs/E1-a-failed-attempt-was-final.md)), and an input with the same bytes is taken ([Q25](bugs/Q25-the-same-bytes-under-a-new-time.md)) |
 | W10 | Nodes and `fsync` are trusted, and the input must stay | **No fix possible** for disks and input: a false `fsync` answers as a true one does, and nothing can be recomputed from bytes that are gone. **No breach** for lying nodes, which are not among the promised faults |
 | W11 | The README's "same answer" leaves out the weights | **No breach:** only the sentence is shorter. `test_learning_gives_the_same_bits_anywhere` covers them |
 | W12 | A strait converges in one tile, and stalls in several | **Mended** for that scene: [M12](bugs/M12-a-proof-that-tiles-cost.md). A bay that stalls at a far smaller gap is **open:** `test_a_bay_with_strong_edges_converges` |

@@ -55,7 +55,6 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Availability | After a recovery that may have lost a revocation, [all tokens wait for the operator](bugs/a-recovery-brought-back-a-revoked-user.md) | Not measured |
 | Availability | A cluster whose store was emptied [has no leader](bugs/K13-a-leader-with-another-store.md) until its operator acts | Not measured |
 | Availability | A node without a leader [shows jobs only to the first operator](bugs/Q33-a-revoked-token-on-a-node-apart.md) | Not measured |
-| Availability | A lost result gets [no final refusal](bugs/W9-lost-or-only-out-of-reach.md) while a core node is down | `fetch` fails after a minute |
 | Availability | Without a leader, [a shared job cannot be seen](bugs/C8-a-share-that-a-node-has-not-seen-end.md). A node that is far behind [serves no stream or fetch](bugs/C1-a-status-before-catching-up.md) | Not measured |
 | Availability | A node [does not start](bugs/D5-an-error-passed-for-an-empty-disk.md) while it cannot read its identity or its list of etcd's members | Not measured |
 | Availability | A job pauses, where it failed, if [its object is deleted](bugs/D8-one-404.md) or [no node has the memory to open it](bugs/D3-one-nodes-trouble-ended-a-job.md) | Not measured |

@@ -11,3 +11,5 @@
 **Test.** `a_result_is_not_called_lost_while_a_node_that_may_have_it_is_away`, in the simulator.
 
 **Cost.** For that hour, `fetch` of a result that is truly lost takes a minute to fail.
+
+**Undone, and open again.** Where machines keep coming and going, some core node is always down, so the final refusal never came. The simulator's seed 16000000122 showed that. The early refusal is the lesser harm, since it does not last. A fix must remember which nodes held the result. The test is now expected to fail.

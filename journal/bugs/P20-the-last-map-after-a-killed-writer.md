@@ -11,3 +11,5 @@
 **Test.** `test_the_run_after_killed_writers_keeps_the_last_map_that_was_confirmed`.
 
 **The cost.** Each killed writer's version takes room until two runs have ended.
+
+`test_no_late_step_on_a_disk_harms_a_later_map` had demanded this very deletion, by allowing only two folders of pieces. It now allows a third if that is a listed version, and demands two again after the next run.

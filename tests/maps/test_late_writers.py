@@ -81,6 +81,7 @@ def test_no_late_step_on_a_disk_harms_a_later_map(labels, tmp_path, out):
     for call in ("statx", "linkat", "/^rename", "/^unlink"):
         for step in itertools.count(1):
             rasters.run("label", LATER, "-o", path)
+            assert len(list(tmp_path.glob("*.pieces/*"))) <= 2
             tracer = ["strace", "-f", "-qq", "-e", f"trace={call}", "-e", f"inject={call}:signal=STOP:when={step}"]
             with started([*tracer, *jobs.command("label", FROZEN, "-o", path)], stderr=subprocess.PIPE, text=True) as writer:
                 stops = (line for line in writer.stderr if "stopped by SIGSTOP" in line)
@@ -98,5 +99,8 @@ def test_no_late_step_on_a_disk_harms_a_later_map(labels, tmp_path, out):
             # If it was frozen before it had read the log, it is the later one, and must be whole.
             is_later = call == "statx" and writer.returncode == 0 and not holds(path, labels[LATER])
             assert holds(path, labels[FROZEN if is_later else LATER])
-            assert not leftovers(tmp_path) and len(list(tmp_path.glob("*.pieces/*"))) <= 2
+            # An install that the later writer had to finish lets no version expire, so one more is kept for a run.
+            folders = len(list(tmp_path.glob("*.pieces/*")))
+            assert folders <= 2 or folders == len(jobs.succeed("versions", path, "--json").splitlines()) == 3
+            assert not leftovers(tmp_path)
     assert freezes >= 2

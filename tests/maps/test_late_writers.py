@@ -100,7 +100,8 @@ def test_no_late_step_on_a_disk_harms_a_later_map(labels, tmp_path, out):
             is_later = call == "statx" and writer.returncode == 0 and not holds(path, labels[LATER])
             assert holds(path, labels[FROZEN if is_later else LATER])
             # An install that the later writer had to finish lets no version expire, so one more is kept for a run.
-            folders = len(list(tmp_path.glob("*.pieces/*")))
-            assert folders <= 2 or folders == len(jobs.succeed("versions", path, "--json").splitlines()) == 3
+            if (folders := len(list(tmp_path.glob("*.pieces/*")))) > 2:
+                kept = [it["kept"] for it in jobs.events_of(jobs.succeed("versions", path, "--json"))]
+                assert (folders, kept) == (3, ["previous", "previous", "current"])
             assert not leftovers(tmp_path)
     assert freezes >= 2

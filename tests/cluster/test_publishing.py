@@ -314,7 +314,9 @@ def test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, 
     store.proxy.release(late)
     cluster.thaw(*victims)
     rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
-    without_drafts = lambda content: not any("/drafts/" in key for key in content) and content
+    # Its drafts and the parts of its proof are removed side by side.
+    is_late = lambda key: "/drafts/" in key or ("/extras/" in key and key not in published)
+    without_drafts = lambda content: not any(map(is_late, content)) and content
     assert published.items() >= rig.until(lambda: without_drafts(store.content()), "its late parts to be removed").items()
     assert_has_the_values(store.s3.download(tmp_path / "later"), expected, out)
 

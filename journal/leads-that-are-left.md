@@ -54,4 +54,4 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
 - Weights for one band named "water" accepted one named "building". A map of 20 unnamed classes is refused as a guide.
 - A large raster of percent with one stray byte above 100 passes for bytes.
-- `test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone` once found a late part of a proof. It had waited only for the drafts to go, and now waits for both. That the part would have gone was not shown.
+- `test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone` once found a late part of a proof. The sweep runs in the background, and the test had waited only for the drafts to go. It now waits for both. That cause is by reading.

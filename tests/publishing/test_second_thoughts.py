@@ -183,9 +183,7 @@ def test_a_small_window_replaces_no_larger_one(disk, nights, name):
     assert trial.returncode == 2 and "--overwrite" in trial.stderr
 
 
-@pytest.mark.parametrize(
-    "width", [pytest.param(400, marks=pytest.mark.known_bug("X203")), pytest.param(2, id="control")]
-)
+@pytest.mark.parametrize("width", [400, pytest.param(2, id="control")])
 def test_an_area_counts_only_within_the_window(disk, nights, tmp_path, width):
     def area(left, width):
         transform = rasters.TRANSFORM * rasters.Affine.translation(left, 0)

@@ -71,9 +71,9 @@ impl Area {
         })
     }
 
-    /// The same with the number of its pixels, which is an estimate for a huge mask.
-    pub fn counted(self) -> Result<Area, InputError> {
-        Ok(Area { pixels: Some(self.mask.count(|value| value != 0.0)?), ..self })
+    /// The same with the number of its pixels in a window, which is an estimate for a huge one.
+    pub fn counted(self, window: Rect) -> Result<Area, InputError> {
+        Ok(Area { pixels: Some(self.mask.count(window, |value| value != 0.0)?), ..self })
     }
 
     /// The grid without what lies outside. None of its own scores may look like a hole's.

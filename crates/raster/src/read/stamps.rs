@@ -92,16 +92,18 @@ impl Raster {
         Ok(self.opened()?.source.values.nodata().has_value(value))
     }
 
-    /// How many pixels of a layer of one band have data that `counts`. Of blocks that are stored as the same bytes only one is
-    /// read, and if that leaves too many pixels, evenly spaced parts stand for the others.
-    pub(crate) fn count(&self, counts: fn(f32) -> bool) -> Result<u64, InputError> {
+    /// How many pixels `within` a layer of one band have data that `counts`. Of blocks that are stored as the same bytes only
+    /// one is read, and if that leaves too many pixels, evenly spaced parts stand for the others.
+    pub(crate) fn count(&self, within: Rect, counts: fn(f32) -> bool) -> Result<u64, InputError> {
         const SIDE: usize = 512;
         let (opened, extent) = (self.opened()?, self.header.extent());
         // The files of a mosaic may overlap.
         let blocks = if self.version.manifest.is_none() { opened.source.values.stamps(true)? } else { None };
         let mut alike = HashMap::<_, (Rect, usize)>::new();
-        for (rect, stamp) in blocks.unwrap_or_else(|| vec![(extent, 0)]) {
-            alike.entry((stamp, rect.height, rect.width)).or_insert((rect, 0)).1 += 1;
+        for (block, stamp) in blocks.unwrap_or_else(|| vec![(extent, 0)]) {
+            let Some(rect) = block.intersection(within) else { continue };
+            let cut = (rect.top - block.top, rect.left - block.left, rect.height, rect.width);
+            alike.entry((stamp, cut)).or_insert((rect, 0)).1 += 1;
         }
         let mut parts = Vec::new();
         for (block, repeats) in alike.into_values() {

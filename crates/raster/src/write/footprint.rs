@@ -21,7 +21,8 @@ impl Footprint {
     pub fn measure(place: &Place) -> Result<Option<Footprint>, InputError> {
         let measure = || {
             let raster = Raster::describe(&place.to_string())?;
-            let (Header { height, width, georef, .. }, pixels) = (&raster.header, raster.count(|it| !it.is_nan())?);
+            let header @ Header { height, width, georef, .. } = &raster.header;
+            let pixels = raster.count(header.extent(), |it| !it.is_nan())?;
             Ok(Footprint { frame: (*height, *width, georef.transform), pixels: pixels - pixels / 10 })
         };
         unless_invalid(access::inspect_output(measure))

@@ -2,7 +2,10 @@
 
 import shutil
 
+import pytest
+
 import rig
+from bucket import error
 from test_faults_of_the_store import STORE, keys
 from vouching import finish
 
@@ -11,16 +14,24 @@ def await_move(cluster, job):
     rig.until(lambda: cluster.count_in_logs(f"job {job}: its results have moved"), "the move")
 
 
-def test_an_earlier_result_outlasts_its_disks_and_its_input(bucket, up, tmp_path):
+@pytest.mark.parametrize("is_recorded", [True, False], ids=["after the move", "before the move is recorded"])
+def test_an_earlier_result_outlasts_its_disks_and_its_input(bucket, up, tmp_path, is_recorded):
+    def hide_the_copy(request):
+        if repeatable in request.query.get("prefix", "") and copies():
+            return error(503, "SlowDown")
+
+    copies = lambda: [key for key in keys(bucket, "results") if repeatable in key]
     cluster = up(3)
     (model := tmp_path / "model").mkdir()
     client = cluster.follow(rig.write_frustrated(model, 96, seed=1), "--tile", 16, "--max-rounds", 4, "--shards", 9)
     labels = client.job().labels
     repeatable = finish(cluster, "n1", "repeatable")
     expected = cluster.fetch(repeatable)
+    if not is_recorded:
+        bucket.meddle = hide_the_copy
     cluster.up("--store", STORE)
     await_move(cluster, client.id())
-    await_move(cluster, repeatable)
+    await_move(cluster, repeatable) if is_recorded else rig.until(copies, "the copy")
 
     cluster.kill(*cluster.pids)
     for folder in model, *(cluster.disk(name) / "files" for name in cluster.pids):
@@ -30,7 +41,8 @@ def test_an_earlier_result_outlasts_its_disks_and_its_input(bucket, up, tmp_path
     events = cluster.ask("watch", client.id())
     assert [event for event in events if event["event"] in ("round", "recomputed")] == client.seen("round")
 
-    lost = next(key for key in keys(bucket, "results") if repeatable in key)
-    del bucket.objects[lost]
+    del bucket.objects[lost := copies()[0]]
+    bucket.meddle = lambda request: None
     assert (cluster.fetch(repeatable) == expected).all()
-    assert lost in bucket.objects
+    # Until its move is recorded, a result is made again on the disks, and served from them before it moves once more.
+    rig.until(lambda: lost in bucket.objects, "the result to be in the store again")

@@ -34,7 +34,6 @@ def test_a_new_login_shows_nothing_of_the_last_users(up, window):
     expect(page.locator("#machines")).to_be_visible()
 
 
-@pytest.mark.known_bug("U303")
 def test_a_login_at_another_port_leaves_the_first_tab_able_to_cancel(up, window, endless):
     cluster, page = up(3), window.new_page()
     cluster.ask("label", *endless, "--detach")
@@ -52,6 +51,8 @@ def test_a_login_at_another_port_leaves_the_first_tab_able_to_cancel(up, window,
     assert answer.value.ok
     cookie_alone = {"Seamline-CSRF": second["value"]}
     assert window.request.post(answer.value.url, headers=cookie_alone).status == 403
+    csrf_alone = {"Cookie": f"{second['name']}={answer.value.request.headers['seamline-csrf']}"}
+    assert cluster.call(cluster.addresses()[0], "GET", "session", headers=csrf_alone)[0].status == 401
 
 
 def test_the_page_follows_a_job_in_more_tabs_than_a_browser_has_connections(up, window, endless):

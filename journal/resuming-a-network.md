@@ -8,7 +8,7 @@ It was mended five times, and still missed `np.load(f"{stem}.npy")`, after which
 |---|---|---|
 | The crawler, at 38deda38 | 1, or all | Yes |
 | Refuse to resume without a version | None | No, but every existing script would fail on its second run |
-| **Compare all, unless the same `version=` or ONNX bytes vouch** | All, or 1 | Only if the caller reuses a version |
+| **Compare all, unless the same `version=` or ONNX bytes vouch** | All, or 1 | Only if the caller reuses a version, and [a fingerprint](bugs/Q42-another-network-under-one-version.md) misses the change |
 
 The rule is in `_predictions.py`. A run that is not known to be the plan's network writes the file `changed` before its first chunk, and nothing vouches for such a store again.
 We wanted a full comparison to let a new version adopt the store. But an earlier writer may still be running, and to fence it takes a record beside every chunk, so that was left.

@@ -63,7 +63,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W42 | The search gives up on a graph that has a labeling | **No fix possible** in general: the question is NP-complete, and `no_labeling` claims no proof ([M17](bugs/M17-a-hard-graph-in-parts.md)) |
 | W43 | A tree with a huge robust region is refused | **No fix possible** in general: exact values would give a permanent, which is #P-hard ([M16](bugs/M16-M33-exact-robust-regions.md)). The refusal was announced |
 | W44 | Two pages give 112 and 120 bytes for a border | **No breach:** [the budget is 112](soft-seams.md), and the manual no longer says 120 |
-| W45 | Under one `version=`, `predict` keeps another network's windows | **Open:** `test_predict_notices_another_network_under_the_same_version` |
+| W45 | Under one `version=`, `predict` keeps another network's windows | **Mended** for changed code and values ([Q42](bugs/Q42-another-network-under-one-version.md)). **Open** for files: `test_predict_notices_a_change_in_a_file_that_the_network_reads` |
 | W46 | A repeated Python call needs the same `TMPDIR` | **Open** for lazy arrays and other objects, no test yet. The call is refused, and gets no wrong answer ([N56](bugs/N56-repeating-a-call-with-arrays.md)) |
 | W47 | Another engine cannot resume a `--state` folder | **No breach:** an unfinished job of an earlier release is promised only its saved round, which [`fetch --state` writes](../docs/upgrading.md) |
 | W48 | An admitted job can outgrow the disk | **No breach** in the pause, which is promised. A job that is admitted to more than the nodes will give is **open:** `test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it` |

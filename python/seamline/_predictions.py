@@ -36,6 +36,8 @@ CHANGED_FILE = "changed"
 MIXED_FILE = "mixed"
 # The log of updates. Its last entry overrules the plan's version of the image.
 UPDATES_FOLDER = "updates"
+# A numbered log of the fingerprints of networks. The last one's has made or matched every stored window.
+NETWORKS_FOLDER = "networks"
 # Two processors may round a probability's byte differently, but by no more than this.
 ROUNDING = 2
 # The window on which a known network is checked is picked from among so many that are not blank.
@@ -77,8 +79,10 @@ def is_of_a_group(saved: dict[str, Any]) -> bool:
 class Predictions:
     """One run's view of a store. Its windows are numbered row by row."""
 
-    def __init__(self, name: str, plan: Plan, is_update: bool = False) -> None:
+    def __init__(self, name: str, plan: Plan, is_update: bool = False, fingerprint: str | None = None) -> None:
         self.folder, self.plan = _native.Folder(name), plan
+        self.fingerprint = fingerprint
+        """That of a network which only the caller's version names."""
         self.is_update = is_update
         """Whether the store may be of another version of the image."""
         self._entries = 0
@@ -92,6 +96,7 @@ class Predictions:
         self.saved = self._read_plan()
         if is_taken and not self.saved:
             raise BadInput(f"{self.name} holds something else already; {START_AFRESH}")
+        self._networks = self._last_entry(NETWORKS_FOLDER) if fingerprint and self.saved else 0
         self.is_group = not self.saved or is_of_a_group(self.saved)
         self.array = ChunkedArray(f"{self.name}/{VARIABLE}" if self.is_group else self.name, plan.window)
         self._lock, self._has_noted_change = threading.Lock(), False
@@ -101,13 +106,14 @@ class Predictions:
         if self.folder.has(MIXED_FILE) and not self.is_finished():
             raise BadInput(f"{self.name} was written by two networks at once; {START_AFRESH}")
 
+    def _last_entry(self, log_folder: str) -> int:
+        return max(map(int, filter(str.isdecimal, self.folder.names(log_folder))), default=0)
+
     def _read_plan(self) -> dict[str, Any]:
         """Refuses any other plan than this run's."""
         try:
             saved = dict(json.loads(self.folder.get(PLAN_FILE) or "{}"))
-            self._entries = max(
-                map(int, filter(str.isdecimal, self.folder.names(UPDATES_FOLDER) if saved else [])), default=0
-            )
+            self._entries = self._last_entry(UPDATES_FOLDER) if saved else 0
             if self._entries:
                 saved |= json.loads(self.folder.get(f"{UPDATES_FOLDER}/{self._entries}") or "")
         except (json.JSONDecodeError, UnicodeError, TypeError):
@@ -182,13 +188,32 @@ class Predictions:
 
     def vouches(self) -> bool:
         """Whether all chunks that have been found so far are known to be of this run's network."""
+        return self._is_named() and self._has_fingerprint()
+
+    def _is_named(self) -> bool:
         return self.plan.has_network_of(self.saved) and not self.folder.has(CHANGED_FILE)
+
+    def _has_fingerprint(self) -> bool:
+        if self.fingerprint is None:
+            return True
+        return self.folder.get(f"{NETWORKS_FOLDER}/{self._networks}") == self.fingerprint.encode()
+
+    def adopt_network(self) -> None:
+        """Records that this run's network has passed its checks. It comes before the windows that the run adds."""
+        if self.fingerprint is None or self._has_fingerprint():
+            return
+        self._networks += 1
+        self.folder.put(f"{NETWORKS_FOLDER}/{self._networks}", self.fingerprint.encode())
+        if not self._has_fingerprint():
+            self.folder.put(CHANGED_FILE, b"")
 
     def to_check(self, stored: Array) -> Array:
         """Those of some stored windows on which this run's network must be checked."""
         if self.vouches():
             return np.array([self.most_telling(stored)])
         advice = "a store that only one version= has written needs just one"
+        if self._is_named():
+            advice = "the version= is the same, but the network's code or data are not known to be"
         log.warning("all %d windows of %s are made again, and compared; %s", len(stored), self.name, advice)
         return stored
 

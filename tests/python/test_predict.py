@@ -12,6 +12,7 @@ import threading
 import time
 import uuid
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -93,15 +94,16 @@ def raises(_):
 )
 def test_a_fault_of_the_network_names_its_window_and_the_run_resumes(image, tmp_path, fault, words):
     calls, store = itertools.count(), tmp_path / "out.zarr"
+    network = Mock(spec=[], side_effect=lambda it: jittery(it) if next(calls) < 6 else fault(it))
     with pytest.raises(seamline.Failed, match=words) as failure:
-        seamline.predict(lambda it: jittery(it) if next(calls) < 6 else fault(it), image, store, workers=1, version=1, **GRID)
+        seamline.predict(network, image, store, workers=1, version=1, **GRID)
     assert "at row 48, column 96" in str(failure.value)
     with pytest.raises(seamline.BadInput):
         seamline.label(store, scores="probabilities", smoothing=1)
 
-    before, again = chunks(store), []
-    seamline.predict(lambda it: again.append(1) or jittery(it), image, store, version=1, **GRID)
-    assert len(again) == WINDOWS - 6 + 1, "the missing windows, and one to check the network on"
+    before, again = chunks(store), Mock(spec=[], side_effect=jittery)
+    seamline.predict(again, image, store, version=1, **GRID)
+    assert again.call_count == WINDOWS - 6 + 1, "the missing windows, and one to check the network on"
     assert len(before) == 6 and before.items() <= chunks(store).items()
 
 
@@ -159,10 +161,10 @@ def test_a_chunk_that_the_store_does_not_answer_is_sent_again(is_stored):
 
 def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
     path, store = rasters.write(tmp_path / "image.tif", image), tmp_path / "out.zarr"
-    seamline.predict(blur, path, store, version=1, **GRID)
-    before, again = chunks(store), []
-    seamline.predict(lambda it: again.append(1) or jittery(it), path, store, version=1, **GRID)
-    assert "finished already" in caplog.text and len(again) == 1 and chunks(store) == before
+    seamline.predict(Mock(spec=[], side_effect=blur), path, store, version=1, **GRID)
+    before, again = chunks(store), Mock(spec=[], side_effect=jittery)
+    seamline.predict(again, path, store, version=1, **GRID)
+    assert "finished already" in caplog.text and again.call_count == 1 and chunks(store) == before
     with pytest.raises(seamline.BadInput, match="halo 4, and not 8"):
         seamline.predict(blur, path, store, window=48, halo=8)
     with pytest.raises(seamline.BadInput, match="image_version"):
@@ -377,12 +379,13 @@ def test_an_onnx_file_with_weights_beside_it_is_not_known_by_its_bytes(image, tm
 
 def test_another_version_is_refused_and_no_version_checks_every_window(image, tmp_path):
     store, calls = tmp_path / "out.zarr", []
-    seamline.predict(blur, image, store, version="may", **GRID)
+    network = lambda it: calls.append(1) or blur(it)
+    seamline.predict(network, image, store, version="may", **GRID)
     with pytest.raises(seamline.BadInput, match="version may, and not june"):
         seamline.predict(blur, image, store, version="june", **GRID)
     for version, expected in [(None, WINDOWS), ("may", 1)]:
         calls.clear()
-        seamline.predict(lambda it: calls.append(1) or blur(it), image, store, version=version, **GRID)
+        seamline.predict(network, image, store, version=version, **GRID)
         assert len(calls) == expected
 
 

@@ -24,11 +24,11 @@ GRID, READ = dict(window=32, halo=4, version=1), dict(scores="probabilities", sm
 
 class Network:
     def __init__(self, fails_after=10**9, sign=1):
-        self.calls, self.fails_after, self.sign = [], fails_after, sign
+        self.calls, self.left, self.sign = [], iter(range(fails_after)), sign
 
     def __call__(self, window):
         self.calls.append(None)
-        assert len(self.calls) <= self.fails_after
+        assert next(self.left, None) is not None
         return self.sign * ndimage.uniform_filter(window, (1, 5, 5))
 
 

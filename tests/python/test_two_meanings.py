@@ -43,7 +43,6 @@ def test_coordinates_that_may_be_corners_or_centres_are_refused():
     assert seamline.label(shifted.rio.write_transform(fitting), scores="logits").geotransform == fitting.to_gdal()
 
 
-@pytest.mark.known_bug("Q42")
 def test_predict_notices_another_network_under_the_same_version():
     image = np.zeros((3, 16, 32), np.float32)
     image[..., :16], image[0, :, 16:] = LOGITS[:3, :16, :16], 9

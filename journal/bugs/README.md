@@ -310,6 +310,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K66. A job was not found by a key of 16 hexadecimal digits](K66-a-key-like-an-id.md)
 - [K67. A name could mean an earlier job while there was no leader](K67-a-name-in-a-list-that-is-behind.md)
 - [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
+- [K401. A test took a result's move for recorded](K401-a-move-that-was-not-yet-recorded.md)
 - [On a sparse mosaic, an empty sample passed for a sound one](L1-an-empty-sample.md)
 - [Weights took a gap in their guide for black ground](L2-gaps-in-a-guide.md)
 - [Filtered marginals of byte probabilities were wrong with many classes](L4-filtered-beliefs-of-bytes.md)
@@ -497,7 +498,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A killed writer left a new confidence beside the old map](Q39-a-map-and-its-confidence.md)
 - [Q40: A copy of a `.vrt` in another folder loses its pieces](Q40-a-copy-of-an-index-elsewhere.md)
 - [Two hurried runs deleted the last converged map](Q41-the-last-converged-map.md)
-- [Open: `predict` keeps another network's windows under the same version](Q42-another-network-under-one-version.md)
+- [`predict` kept another network's windows under the same version](Q42-another-network-under-one-version.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
 - [R2, K10: slow transfers were given up for ever](R2-K10-slow-transfers-given-up-for-ever.md)

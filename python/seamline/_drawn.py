@@ -67,8 +67,7 @@ class Drawing:
         links: dict[Path, str | Path] = {}
         first = None
         for scene in sorted(Path(folder).glob("[!.]*")):
-            drawn = next((it for ending in ENDINGS if (it := scene / f"annotations{ending}").is_file()), None)
-            if drawn is None or raster_in(scene, "annotations"):
+            if raster_in(scene, "annotations") or not (drawn := polygons_in(scene)):
                 links[Path(scene.name)] = scene
                 continue
             if not (features := raster_in(scene, "features")):
@@ -98,6 +97,13 @@ def area_in(path: Any, layer: str | None = None, margin: int | None = None) -> F
     for index in np.setdiff1d(owners, owners[shapely.get_dimensions(parts) == 2])[: not margin]:
         raise area.error(index, "is no polygon", "close an outline into one, or give a line or a point a margin")
     return area
+
+
+def polygons_in(scene: Path) -> Path | None:
+    found = [it for ending in ENDINGS if (it := scene / f"annotations{ending}").is_file()]
+    if len(found) > 1:
+        raise BadInput(f"{scene} has both {found[0].name} and {found[1].name}; rename the one that does not count")
+    return found[0] if found else None
 
 
 def raster_in(scene: Path, role: str) -> Path | None:

@@ -62,6 +62,10 @@ impl FromIterator<(u16, String)> for ClassNames {
     }
 }
 
+fn code_of_item(key: &str) -> Option<u16> {
+    key.strip_prefix("CLASS_")?.parse().ok()
+}
+
 impl ClassNames {
     /// From the XML of a VRT, of an `.aux.xml` or of a TIFF's metadata: GDAL's categories, and items such as `CLASS_3`.
     pub(crate) fn in_xml(root: roxmltree::Node, unescape: fn(&str) -> String) -> ClassNames {
@@ -69,12 +73,12 @@ impl ClassNames {
         let categories = lists.flat_map(|list| (0..=u16::MAX).zip(list.children().filter(|it| it.is_element())));
         let items = root.descendants().filter_map(|node| {
             let key = node.attribute("key").or(node.attribute("name"))?;
-            Some((key.strip_prefix("CLASS_")?.parse().ok()?, node))
+            Some((code_of_item(key)?, node))
         });
         categories.chain(items).map(|(code, node)| (code, unescape(node.text().unwrap_or_default()))).collect()
     }
 
-    /// From an array's attributes: ours, or CF's flags.
+    /// From an array's attributes: ours, CF's flags, or the items of the file that it was read from.
     pub(crate) fn in_attributes(attributes: &Value) -> ClassNames {
         let (names, codes): (Vec<_>, _) = match (&attributes["class_names"], &attributes["flag_meanings"]) {
             (Value::Array(names), _) => {
@@ -83,7 +87,12 @@ impl ClassNames {
             (_, Value::String(names)) if attributes["flag_values"].is_array() => {
                 (names.split_whitespace().collect(), &attributes["flag_values"])
             }
-            _ => return ClassNames::default(),
+            _ => {
+                let items = attributes.as_object().into_iter().flatten();
+                // rioxarray makes a number of whatever looks like one.
+                let text = |name: &Value| name.as_str().map_or_else(|| name.to_string(), str::to_owned);
+                return items.filter_map(|(key, name)| Some((code_of_item(key)?, text(name)))).collect();
+            }
         };
         let code = |index: usize| if codes.is_null() { index as u64 } else { codes[index].as_u64()? }.try_into().ok();
         names.into_iter().enumerate().filter_map(|(index, name)| Some((code(index)?, name.into()))).collect()

@@ -290,7 +290,8 @@ impl Place {
                 for entry in fs::read_dir(access::to_read(path)?)? {
                     let entry = entry?;
                     if is_folder(&entry.path())? {
-                        folders.extend(entry.file_name().into_string().ok());
+                        let unnamed = |name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it"));
+                        folders.push(entry.file_name().into_string().map_err(unnamed)?);
                     }
                 }
                 Ok(folders)
@@ -299,15 +300,14 @@ impl Place {
         }
     }
 
-    /// The names of all that is in this folder. There are none if it is no folder.
+    /// The names of all that is in this folder. There are none if it is no folder. A name that is not UTF-8 has
+    /// replacement characters, so that whoever wants that file fails to open it.
     pub fn entries(&self) -> io::Result<Vec<String>> {
         match self {
             Place::Path(path) if !is_folder(&access::to_read(path)?)? => Ok(Vec::new()),
-            Place::Path(path) => {
-                let names =
-                    fs::read_dir(access::to_read(path)?)?.map(|entry| Ok(entry?.file_name().into_string().ok()));
-                names.filter_map(Result::transpose).collect()
-            }
+            Place::Path(path) => fs::read_dir(access::to_read(path)?)?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
+                .collect(),
             Place::Url(url) => Remote::to_read(url)?.entries(),
         }
     }

@@ -254,6 +254,11 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [I301. `areas` counted the holes of a `.png` as a class](I301-the-holes-of-a-png.md)
 - [I302. A `class` coordinate of 1, 2, 3 took a legend with the values 3, 1, 2](I302-a-coordinate-that-counts-from-one.md)
 - [I303. A guide's alpha of 65,280 was refused](I303-an-alpha-of-65280.md)
+- [I404. A result that was given as an argument lost its place and its classes](I404-a-result-as-an-argument.md)
+- [I405. A map that rasterio had opened lost its class names](I405-class-names-through-rasterio.md)
+- [I406. A tile or a scene whose name is not UTF-8 was left out](I406-a-name-in-latin-1.md)
+- [I407. A world file in other capitals was ignored](I407-a-world-file-in-other-capitals.md)
+- [I408. In a scene, an old GeoJSON hid a corrected GeoPackage](I408-two-vector-files-in-a-scene.md)
 - [J1. Seams left a trace in the labels](J1-a-trace-along-the-seams.md)
 - [J2. A job whose tiles were all poison killed every node](J2-poison-in-every-tile.md)
 - [J3. A false `resumed`](J3-a-false-resumed.md)

@@ -42,7 +42,6 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 
 ## Around the latest fixes
 
-- `patches/one-account-of-room.patch`, in this folder, is the redesign for B2, B3, B6, B8 and G5, on top of d8c6258b. It is not merged. Seed 32000000194 hung with it, perhaps through the fix of W9 that has since been undone. B8 is shown only in the simulator, and most tests of clusters have not been run on it.
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass, but may no longer take their old course.
 - `user confirm` goes by a count of recoveries, which [does not order two branches](bugs/X204-counts-of-recoveries-are-no-order.md).
 - The tests' rigs run `user confirm` whenever it is asked for, so they would not notice a needless suspension.

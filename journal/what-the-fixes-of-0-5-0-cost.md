@@ -68,3 +68,5 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Formats | New results with holes, and all new weights, have [other digests](bugs/L9-one-digest-for-two-answers.md). Some answers change too, as with [a sparse guide](bugs/L1-an-empty-sample.md), [gaps in a guide](bugs/L2-gaps-in-a-guide.md) or [filtered marginals of bytes](bugs/L4-filtered-beliefs-of-bytes.md) | Does not apply |
 | Protocols | The wire format goes from 6 to 8, so a cluster is [upgraded as a whole](bugs/a-format-that-changed-under-its-number.md), with every node stopped | The downtime was not measured |
 | Protocols | Every HTTP route [refuses unknown keys in its query](bugs/U12-a-query-that-was-ignored.md), and ending or sharing a job by its id [needs eight digits](bugs/G4-a-name-taken-for-the-start-of-an-id.md) instead of four | Does not apply |
+
+[One account of room](one-account-of-room.md#the-costs) admits a job only to 27/32 of `--disk`, and moves copies to emptier disks.

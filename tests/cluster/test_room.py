@@ -39,7 +39,6 @@ def use_up_the_uploads(cluster, token):
             pass
 
 
-@pytest.mark.known_bug("G5", certain=False)
 def test_two_users_keep_no_third_from_uploading(up):
     cluster = up(1, "--disk", "16MiB")
     for name in "ada", "bob":
@@ -93,7 +92,6 @@ def test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget(up):
     assert has_started or "forg" in call("GET", f"jobs/{largest}")["reason"]
 
 
-@pytest.mark.known_bug("B6", certain=False)
 def test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it(up, tmp_path):
     cluster = up(3, "--memory", "512MiB", "--disk", "6000KiB")
     settings = ("--tile", 32, "--tolerance", 0, "--max-rounds", 60, "--dry-run", "--cluster", cluster.folder)

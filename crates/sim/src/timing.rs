@@ -479,6 +479,7 @@ impl Course<'_> {
             match self.cluster.advance() {
                 Notice::Alarm(alarm) => self.ring(alarm)?,
                 Notice::DeletedInStore
+                | Notice::DroppedBlob(_)
                 | Notice::Did(..)
                 | Notice::NotImported(_)
                 | Notice::GivenToTwins(..)

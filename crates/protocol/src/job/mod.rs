@@ -9,6 +9,7 @@
 //! | [`ledger`], [`rounds`], [`state`] | All that etcd has committed about it |
 //! | [`attestation`], [`backup`] | The copy of that in an object store |
 //! | [`footprint`] | What it costs to remember that |
+//! | [`room`] | How much of a node's disk it may have |
 //! | [`view`] | Which nodes are up, and which run and keep each shard |
 //! | [`tree`] | The way by which its sums reach the leader, and its decisions the nodes |
 
@@ -22,6 +23,7 @@ pub mod objects;
 pub mod patch;
 pub mod plan;
 pub mod result;
+pub mod room;
 pub mod rounds;
 pub mod state;
 pub mod tree;

@@ -67,7 +67,7 @@ impl Restorer {
             let is_new = head.kind == Kind::Results || head.round >= replica.reach(*of);
             is_new && !storage.is_known(&key(*of, head))
         });
-        if entries.iter().map(|(_, entry)| entry.bytes.len() as u64).sum::<u64>() > storage.room_to_work(cx) {
+        if entries.iter().map(|(_, entry)| entry.bytes.len() as u64).sum::<u64>() > storage.room_to_import(cx) {
             return cx.reply(client, Ok(Reply::Import(ImportReply::Unwritable)));
         }
         for (of, Entry { head, bytes }) in entries {

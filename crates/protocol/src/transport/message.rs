@@ -19,6 +19,7 @@ use crate::job::ledger::{DecisionBody, Delta};
 use crate::job::objects::{Indexed, Span};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::ShardSet;
+use crate::job::room::{Purpose, Room};
 use crate::job::view::Place;
 use crate::job::watermark::Watermark;
 
@@ -129,8 +130,12 @@ pub enum Message {
     LacksBlob(BlobId),
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
-    /// You should have these blobs, of these lengths.
-    OfferBlobs(Vec<(BlobId, Uploader, u64)>),
+    /// Which of these blobs do you have?
+    WhichBlobs(u64, Vec<BlobId>),
+    /// The answer to the question with that number. None of them has been read for it.
+    TheseBlobs(u64, Vec<bool>, Room),
+    /// You should have these blobs, of these lengths. It takes the place of the sender's earlier offers.
+    OfferBlobs(Vec<(BlobId, Uploader, u64, Purpose)>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
     /// There is no room for these blobs that were offered, so another node should have them.
@@ -304,8 +309,8 @@ pub struct Report {
     /// The number of replicas that the node was started with.
     pub replicas: u32,
     pub copies: Vec<CopyReport>,
-    /// All the results that it has of each of these runs.
-    pub results: Vec<(RunId, ShardSet)>,
+    /// All the results that it has of each of these runs, and their mean length.
+    pub results: Vec<(RunId, ShardSet, u64)>,
     /// All the rounds whose decisions' bodies it has on disk.
     pub decisions: Vec<(RunId, Range<Round>)>,
     pub loads: Vec<(RunId, Load)>,
@@ -321,7 +326,9 @@ pub struct Report {
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,
     pub overflows: Vec<Overflow>,
+    /// See [`Room`].
     pub disk_used: u64,
+    pub lasting_bytes: u64,
     pub departure: Departure,
     /// How much the node has lately been stopped against its will.
     pub stall_level: Duration,
@@ -493,6 +500,8 @@ pub enum Subject {
     KeepBlob(BlobId),
     Blob(BlobId),
     DeclineBlobs,
+    WhichBlobs,
+    TheseBlobs,
     Stored(RunId, Option<(Shard, Round)>),
     Offer(RunId),
     Kept(RunId),
@@ -559,6 +568,8 @@ impl Message {
             Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
+            Message::WhichBlobs(..) => Subject::WhichBlobs,
+            Message::TheseBlobs(..) => Subject::TheseBlobs,
             Message::DeclineBlobs(_) => Subject::DeclineBlobs,
             Message::Stored(run, lines) => Subject::Stored(*run, lines.first().map(|it| (it.shard, it.head.round))),
             Message::Offer(_, run, _) => Subject::Offer(*run),

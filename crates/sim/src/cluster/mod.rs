@@ -81,6 +81,8 @@ pub enum Notice<A> {
     Reply(u64, Box<Reply>),
     /// The node that had the request with this ticket is down.
     Hangup(u64),
+    /// A host has deleted an intact copy of an upload.
+    DroppedBlob(seamline_protocol::BlobId),
     /// A host has done something.
     Did(usize, Deed),
     /// A node has deleted objects in the store.

@@ -175,6 +175,12 @@ impl<A> Cluster<A> {
         if let DiskOp::Append(file, pieces) = &op {
             self.note_append(host, file, pieces);
         }
+        if let DiskOp::Delete(file) = &op
+            && let Some(blob) = file.strip_prefix("blob-").and_then(|name| name.parse().ok())
+            && self.hosts[host].disk.has_blob(blob)
+        {
+            self.notices.push_back(Notice::DroppedBlob(blob));
+        }
         let deed = match &op {
             DiskOp::Append(file, _) => Some((Deed::Appended, file)),
             DiskOp::Sync(file) => Some((Deed::Synced, file)),

@@ -1,10 +1,11 @@
-//! Disks that are mostly full. Admission, repair, uploads and imports each count their room in a way of their own.
+//! Disks that are mostly full. Spare copies have to go, and no others.
 
 use bytes::Bytes;
 use seamline_protocol::{BlobId, Config, Profile};
 
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
+use crate::fault::Fault;
 use crate::scenario::Job;
 use crate::toy::Toy;
 use crate::world::World;
@@ -34,9 +35,7 @@ fn used(world: &World) -> Vec<u64> {
     world.cluster.hosts.iter().map(|host| host.disk.lengths().map(|(_, length)| length).sum()).collect()
 }
 
-// known_bug("B2")
 #[test]
-#[should_panic(expected = "the results stay piled up")]
 fn results_are_spread_again_when_a_node_is_back() {
     for away in 0..4 {
         let mut world = World::staged(with_disk(4 << 20), 4, results(40));
@@ -51,9 +50,7 @@ fn results_are_spread_again_when_a_node_is_back() {
     }
 }
 
-// known_bug("B8")
 #[test]
-#[should_panic(expected = "uploads have taken their room")]
 fn spare_uploads_leave_room_for_results_that_are_imported_late() {
     let mut jobs = results(30);
     jobs.push(upload(22));
@@ -71,9 +68,7 @@ fn spare_uploads_leave_room_for_results_that_are_imported_late() {
     assert!(used(&world)[0] <= allowed, "uploads have taken their room: {:?} of {allowed}", used(&world));
 }
 
-// known_bug("B3")
 #[test]
-#[should_panic(expected = "spare copies stay")]
 fn spare_copies_of_an_upload_go_when_nodes_are_back() {
     let mut world = World::staged(with_disk(4 << 20), 5, vec![upload(12)]);
     world.run_until(|world| world.has_reached("a job is archived")).unwrap();
@@ -81,4 +76,48 @@ fn spare_copies_of_an_upload_go_when_nodes_are_back() {
     world.run_for(300).unwrap();
     let copies = |blob| world.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob)).count();
     assert!(world.scenario.jobs[0].submission.blobs.iter().all(|&blob| copies(blob) == 3), "spare copies stay");
+}
+
+/// Three users' uploads and many results fill four fifths of five disks. A last job comes after the outage.
+fn four_fifths_full() -> World {
+    let mut jobs = results(RESULTS);
+    for user in 0..3 {
+        let mut upload = job(&format!("upload {user}"), Toy::in_a_row(1, 2), MILLI);
+        upload.submission.claim.user = user.to_string();
+        upload.blobs = (0..16).map(|byte| Bytes::from(vec![16 * user + byte; 1 << 16])).collect();
+        upload.submission.blobs = upload.blobs.iter().map(|blob| BlobId::of(blob)).collect();
+        jobs.push(upload);
+    }
+    let last = job("last", Toy::in_a_row(10, 2).with_outputs_of(10_000), MILLI);
+    jobs.push(Job { start: (10 * RESULTS + 200) * SECOND, ..last });
+    let mut world = World::staged(Config { segment_bytes: 100_000, ..with_disk(64 << 20) }, 5, jobs);
+    world.run_for(10 * RESULTS + 30).unwrap();
+    let size = used(&world).iter().sum::<u64>() / 4;
+    for host in 0..5 {
+        world.cluster.hosts[host].config.profile.disk = size;
+        assert!(world.kill(host, SECOND).unwrap());
+    }
+    world.run_for(40).unwrap();
+    world
+}
+
+const RESULTS: u64 = 40;
+
+#[test]
+fn jobs_run_again_on_disks_that_are_four_fifths_full_after_any_outage_of_a_minority() {
+    for (away, is_wiped) in [(0..1, false), (3..5, false), (2..3, true), (0..2, true)] {
+        let mut world = four_fifths_full();
+        for host in away {
+            if is_wiped {
+                world.damage(Fault::Wipe, host, 40 * SECOND).unwrap();
+            } else {
+                assert!(world.kill(host, 40 * SECOND).unwrap());
+            }
+        }
+        world.run_for(125).unwrap();
+        let (used, size) = (used(&world), world.cluster.hosts[0].config.profile.disk);
+        assert!(used.iter().all(|&used| used < size / 32 * 27), "{used:?} of {size}");
+        world.run_for(20).unwrap();
+        assert!(world.known.iter().all(|known| known.ending.is_some()), "{used:?} of {size}");
+    }
 }

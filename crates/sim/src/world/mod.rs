@@ -219,6 +219,7 @@ impl World {
                     self.questions.remove(&ticket);
                 }
                 Notice::Did(host, deed) => self.watch(host, deed)?,
+                Notice::DroppedBlob(blob) => self.check_dropped(blob)?,
                 Notice::DeletedInStore => (0..self.known.len()).try_for_each(|job| self.check_durable(job))?,
                 Notice::NotImported(how) => return Err(Violation { promise: Promise::Durability, how }),
                 Notice::GivenToTwins(host, holdings) => self.copies.excuse(host, holdings),
@@ -388,6 +389,21 @@ impl World {
             let enough = machines.len() >= self.scenario.config.quorum();
             require!(enough, Durability, "round {round} of {job} was shown, but shard {shard} is only on {machines:?}");
         }
+        Ok(())
+    }
+
+    /// When a copy of a job's upload goes, it is still on most of its replicas, but for the disks that faults have harmed.
+    fn check_dropped(&mut self, blob: BlobId) -> Result<(), Violation> {
+        let mut jobs = self.scenario.jobs.iter().zip(&self.known);
+        if !jobs.any(|(job, known)| known.shards.is_some() && !known.forgetting && job.submission.blobs.contains(&blob))
+        {
+            return Ok(());
+        }
+        self.cluster.chronicle.reach("a copy of an upload is dropped");
+        let keepers = self.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob)).map(Host::machine);
+        let machines: BTreeSet<_> = keepers.chain(self.copies.damaged().iter().map(String::as_str)).collect();
+        let enough = machines.len() >= self.scenario.config.quorum();
+        require!(enough, Durability, "a copy of blob {blob} is dropped, which leaves it only on {machines:?}");
         Ok(())
     }
 

@@ -31,7 +31,7 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
             shards,
             copies: copies[place as usize],
             memory,
-            disk: peer.disk_used,
+            disk: peer.room.used,
             // Until a round has been timed, what is left of it is the best guess.
             pace: peer.loads.values().map(|load| load.pace.max(load.backlog)).sum(),
             is_straggling: nodes.stutters(place) || nodes.overdue(cx, place) > cx.config.heartbeat,

@@ -279,7 +279,7 @@ impl Replica {
         let ledger = world.ledger(of.run.job);
         let is_result = head.kind == Kind::Results && !ledger.is_some_and(|it| it.releases_results(of.run));
         if is_result {
-            self.results.note_durable(of);
+            self.results.note_durable(of, bytes);
         }
         let is_copy = of.shard != RESCUED_SHARD && (is_result || head.kind != Kind::Results);
         if is_copy && ledger.is_none_or(|ledger| needs_log(ledger, of.run)) {

@@ -18,6 +18,8 @@ const ASKED_MAX: u64 = 16;
 pub struct Results {
     /// Those on disk.
     held: BTreeMap<RunId, ShardSet>,
+    /// How many have come of each of those runs, and their bytes.
+    lengths: BTreeMap<RunId, (u64, u64)>,
     /// The runs of which the leader has to be told.
     pub changed: BTreeSet<RunId>,
     /// Those still to be asked for, by the node that has them. The leader repeats its order until they are here.
@@ -54,7 +56,13 @@ impl Results {
         self.changed = self.held.keys().copied().collect();
     }
 
-    pub fn note_durable(&mut self, of: ShardId) {
+    pub fn mean_bytes(&self, run: RunId) -> u64 {
+        self.lengths.get(&run).map_or(0, |(count, bytes)| bytes / count)
+    }
+
+    pub fn note_durable(&mut self, of: ShardId, length: u64) {
+        let (count, bytes) = self.lengths.entry(of.run).or_default();
+        (*count, *bytes) = (*count + 1, *bytes + length);
         self.held.entry(of.run).or_default().insert(of.shard);
         self.changed.insert(of.run);
     }
@@ -65,6 +73,7 @@ impl Results {
         shards.remove(of.shard);
         if shards.is_empty() {
             self.held.remove(&of.run);
+            self.lengths.remove(&of.run);
         }
         self.changed.insert(of.run);
     }
@@ -81,6 +90,7 @@ impl Results {
     pub fn remove_runs(&mut self, storage: &mut Storage, job: JobId, is_unwanted: impl Fn(RunId) -> bool) {
         let unwanted = self.held.extract_if(RunId::all_of(job), |&run, _| is_unwanted(run));
         for (run, shards) in unwanted {
+            self.lengths.remove(&run);
             for shard in shards.iter() {
                 storage.remove(&Key::Result(run.shard(shard)));
             }
@@ -125,7 +135,7 @@ impl Results {
         self.last_bytes = Some(entry.bytes.len() as u64);
         let has_room = !storage.is_known(&Key::Result(of)) && !storage.is_congested(cx);
         if has_room && ShardResult::open(of, &entry).is_some() {
-            storage.put_entry(cx, of.run.job, Key::Result(of), entry.bytes);
+            storage.put_result(cx, of, entry.bytes);
         }
     }
 }

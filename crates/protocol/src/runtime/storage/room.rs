@@ -1,23 +1,30 @@
 //! How a node's disk is shared among jobs. Admission only estimates it, so any job may run out, and does so alone.
 //!
-//! | Up to this much of the disk | May be filled by |
-//! |---|---|
-//! | 27/32, less what other jobs have yet to take of their estimates | The copies of a job that is beyond its estimate |
-//! | 27/32 | Those of any other job |
-//! | 28/32 | Those of a small job, so that such jobs go on flowing beside one that has run out |
-//! | 30/32 | Spilling and folding |
-//! | All | Ledgers, and the emptying of a segment |
+//! A job that is beyond its estimate gets only what other jobs are not expected to take. The segments from before a
+//! recovery count until the importer has deleted them, which keeps their room for the copies that are in them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Key, Storage};
+use super::{Key, Step, Storage, epoch_of};
 use crate::api::JobId;
 use crate::job::plan::{SMALL_JOB_PART, ShardId};
+use crate::job::room::{Purpose, Room};
 use crate::runtime::context::Context;
+use crate::runtime::driver::DiskOp;
 use crate::transport::message::Overflow;
+
+/// The segments of other epochs, as they were last listed.
+#[derive(Default)]
+pub(super) struct Former {
+    pub bytes: u64,
+    /// The node may have written some since the disk was last listed.
+    pub is_unknown: bool,
+    measured: Duration,
+    pause: Duration,
+}
 
 /// What a job has found no room for. It counts until there is, or the job has ended.
 pub(super) struct Shortage {
@@ -57,15 +64,54 @@ impl Storage {
         self.shortages.values().map(|shortage| &shortage.report)
     }
 
-    /// The bytes that the disk could still take before only so many thirty-seconds of it are left.
-    fn room(&self, cx: &Context, parts_left: u64) -> u64 {
-        let limit = cx.config.profile.disk;
-        let used = self.bytes() + self.pending_bytes + cx.spilled_bytes + cx.blob_bytes;
-        (limit - limit / 32 * parts_left).saturating_sub(used)
+    pub fn room(&self, cx: &Context) -> Room {
+        cx.room(self.bytes())
     }
 
     pub fn room_to_work(&self, cx: &Context) -> u64 {
-        self.room(cx, 2)
+        self.room(cx).left_for(Purpose::Upkeep)
+    }
+
+    /// What is imported takes the place of the former segments.
+    pub fn room_to_import(&self, cx: &Context) -> u64 {
+        let room = self.room(cx);
+        Room { used: room.used - self.former.bytes, ..room }.left_for(Purpose::Import)
+    }
+
+    /// Whether so little of the node's disk is left that it should go only to what is needed now.
+    pub fn is_tight(&self, cx: &Context) -> bool {
+        self.room(cx).used - cx.spilled_bytes > Purpose::WorkAhead.limit(cx.config.profile.disk)
+    }
+
+    /// A segment is emptied once more than one part in so many of it is unwanted. On a disk that is nearly full, what
+    /// spare copies have left behind may be all the room that there is for jobs.
+    pub(super) fn waste_part(&self, cx: &Context) -> u64 {
+        let is_nearly_full = self.room(cx).left_for(Purpose::MovedLog) == 0;
+        match self.is_tight(cx) {
+            true if is_nearly_full && (self.estimates.is_empty() || !self.shortages.is_empty()) => 64,
+            true => 8,
+            false => 2,
+        }
+    }
+
+    /// Lists the disk, ever less often while nothing changes, for as long as it has former segments.
+    pub(super) fn measure_former(&mut self, cx: &mut Context) {
+        let is_due =
+            (self.former.bytes > 0 || self.former.is_unknown) && cx.since(self.former.measured) >= self.former.pause;
+        if is_due && !self.steps.values().any(|step| matches!(step, Step::List)) {
+            self.former.measured = cx.now;
+            self.former.pause = (2 * self.former.pause).min(4 * cx.config.failure_timeout).max(cx.config.heartbeat);
+            self.steps.insert(cx.disk(DiskOp::List), Step::List);
+        }
+    }
+
+    pub(super) fn count_former(&mut self, files: &[(String, u64)]) {
+        let former = files.iter().filter(|(name, _)| epoch_of(name).is_some_and(|epoch| epoch != self.epoch));
+        let bytes = former.map(|(_, bytes)| bytes).sum();
+        self.former.is_unknown = false;
+        if std::mem::replace(&mut self.former.bytes, bytes) != bytes {
+            self.former.pause = Duration::ZERO;
+        }
     }
 
     /// The room that there is for a job which wants so many more bytes.
@@ -73,16 +119,16 @@ impl Storage {
         let taken = |job: JobId| self.job_bytes.get(&job).copied().unwrap_or(0);
         let estimate = self.estimates.get(&job).copied().unwrap_or(0);
         let total = taken(job) + wanted;
-        let disk = cx.config.profile.disk;
+        let (disk, room) = (cx.config.profile.disk, self.room(cx));
         if estimate <= disk / SMALL_JOB_PART && total <= disk / 32 {
-            return self.room(cx, 4);
+            return room.left_for(Purpose::SmallJob);
         }
         if total <= estimate || estimate == 0 {
-            return self.room(cx, 5);
+            return room.left_for(Purpose::Copy);
         }
         let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.shortages.contains_key(other));
         let unused = others.map(|(&other, estimate)| estimate.saturating_sub(taken(other)));
-        unused.fold(self.room(cx, 5), u64::saturating_sub)
+        unused.fold(room.left_for(Purpose::Copy), u64::saturating_sub)
     }
 
     /// Puts an entry or a result of a job, if there is room.
@@ -98,6 +144,16 @@ impl Storage {
             self.held_back.insert(key, value);
         }
         self.note_shortage(cx, job, Some((key, length)), 0);
+    }
+
+    /// Puts a further copy of an archived job's result, if that leaves room for small jobs.
+    pub fn put_result(&mut self, cx: &Context, of: ShardId, value: Bytes) {
+        let (key, length) = (Key::Result(of), value.len() as u64);
+        if length <= self.room(cx).left_for(Purpose::Copy) {
+            self.put_entry(cx, of.run.job, key, value);
+        } else {
+            self.note_shortage(cx, of.run.job, Some((key, length)), 0);
+        }
     }
 
     /// A job's tiles of so many bytes fit neither in memory nor in the [room to work](Storage::room_to_work).
@@ -140,6 +196,9 @@ impl Storage {
     /// Keeps count of each job's entries and results, as one of so many bytes comes or goes.
     pub(super) fn count_entry(&mut self, key: &Key, change: i64) {
         let (Key::Entry { of, .. } | Key::Result(of)) = key else { return };
+        if matches!(key, Key::Result(_)) {
+            self.result_bytes = self.result_bytes.saturating_add_signed(change);
+        }
         let bytes = self.job_bytes.entry(of.run.job).or_default();
         *bytes = bytes.saturating_add_signed(change);
         if *bytes == 0 {

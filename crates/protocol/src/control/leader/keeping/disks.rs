@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use crate::api::{Bug, JobId};
 use crate::codec::mix;
-use crate::control::leader::nodes::Nodes;
+use crate::control::leader::nodes::{Nodes, Peer};
 use crate::job::plan::{Plan, Shard};
+use crate::job::room::{Purpose, Room};
 use crate::job::view::Place;
 use crate::runtime::context::Context;
 
@@ -14,9 +15,7 @@ use crate::runtime::context::Context;
 /// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
 pub const GROUP: Shard = 8;
 
-/// A disk has room for a copy while that leaves it no fuller than this, in thirty-seconds. It refuses entries at 27.
-const ROOMY_PARTS: u64 = 25;
-/// One that has refused some hands copies to others until it is no fuller than this.
+/// A disk that has refused entries hands logs to others until it is no fuller than this, in thirty-seconds.
 const RELIEVED_PARTS: u64 = 22;
 
 /// How good a node is as a holder, from the worst to the best.
@@ -38,9 +37,8 @@ struct Disk {
     is_too_small: bool,
     /// When it last had no room for a copy of the job, since that has ended.
     last_refusal: Option<Duration>,
-    size: u64,
-    /// What it will hold once the copies that are on their way have come, and those that are to go have gone.
-    used: u64,
+    /// As it will be once the copies that are on their way have come, and those that are to go have gone.
+    room: Room,
     /// What the replicas of running jobs are expected to take in the end.
     promised: u64,
 }
@@ -74,8 +72,7 @@ impl Disks {
                 fitness,
                 is_too_small: profile.memory < plan.node_memory(),
                 last_refusal: peer.and_then(|peer| peer.refusals.get(&job).copied()),
-                size: profile.disk.max(1),
-                used: peer.map_or(0, |peer| peer.disk_used),
+                room: peer.map(Peer::room_without_surplus).unwrap_or_default(),
                 promised: 0,
             }
         };
@@ -104,15 +101,23 @@ impl Disks {
     /// So many bytes are to come to a disk, or if negative to leave it.
     pub fn expect(&mut self, place: Place, bytes: i64) {
         let disk = &mut self.disks[place as usize];
-        disk.used = disk.used.saturating_add_signed(bytes);
+        disk.room.used = disk.room.used.saturating_add_signed(bytes);
+    }
+
+    pub fn room(&mut self, place: Place) -> &mut Room {
+        &mut self.disks[place as usize].room
+    }
+
+    pub fn fullness(&self, place: Place) -> u64 {
+        self.disk(place).room.fullness()
     }
 
     pub fn has_room(&self, place: Place, bytes: u64) -> bool {
-        self.disk(place).used.saturating_add(bytes) <= self.disk(place).size / 32 * ROOMY_PARTS
+        bytes < self.disk(place).room.left_for(Purpose::MovedLog)
     }
 
     pub fn is_relieved(&self, place: Place) -> bool {
-        self.disk(place).used <= self.disk(place).size / 32 * RELIEVED_PARTS
+        self.disk(place).room.used <= self.disk(place).room.size / 32 * RELIEVED_PARTS
     }
 
     /// Whether a node is on another machine than some others. A single replica may be succeeded on its own machine.
@@ -125,9 +130,15 @@ impl Disks {
 
     /// Whether a node would do as a further holder beside some others, and is expected to have room for an `estimate`.
     pub fn suits(&self, place: Place, others: &[Place], bytes: u64, estimate: u64) -> bool {
-        let Disk { fitness, is_too_small, last_refusal, size, promised, .. } = *self.disk(place);
-        let has_room = self.has_room(place, bytes) && promised.saturating_add(estimate) <= size;
-        fitness == Fitness::Fit && !is_too_small && last_refusal.is_none() && has_room && self.is_apart(place, others)
+        let Disk { room, promised, .. } = *self.disk(place);
+        let in_the_end = promised.saturating_add(estimate);
+        self.is_willing(place, others) && self.has_room(place, bytes) && in_the_end <= Purpose::Copy.limit(room.size)
+    }
+
+    /// The same, whatever room it has.
+    pub fn is_willing(&self, place: Place, others: &[Place]) -> bool {
+        let Disk { fitness, is_too_small, last_refusal, .. } = *self.disk(place);
+        fitness == Fitness::Fit && !is_too_small && last_refusal.is_none() && self.is_apart(place, others)
     }
 
     /// The best further holder of a copy of so many bytes: one with room, and then the emptiest. Those that have had no
@@ -135,8 +146,10 @@ impl Disks {
     pub fn choose(&self, others: &[Place], bytes: u64, seed: u64) -> Option<Place> {
         let rank = |&place: &Place| {
             let disk = self.disk(place);
-            let part_promised = (u128::from(disk.promised) << 40) / u128::from(disk.size);
-            (disk.is_too_small, disk.last_refusal, !self.has_room(place, bytes), part_promised, mix(seed, place.into()))
+            let taken = disk.room.lasting.max(disk.room.size / 4).saturating_add(disk.promised) - disk.room.size / 4;
+            let part_taken = (u128::from(taken) << 40) / u128::from(disk.room.size.max(1));
+            let lacks_room = [Purpose::Copy, Purpose::MovedLog].map(|purpose| bytes >= disk.room.left_for(purpose));
+            (disk.is_too_small, disk.last_refusal, lacks_room, part_taken, mix(seed, place.into()))
         };
         self.fit.iter().copied().filter(|&place| self.is_apart(place, others)).min_by_key(rank)
     }
@@ -154,8 +167,7 @@ mod tests {
             fitness: Fitness::Fit,
             is_too_small: machine == 0,
             last_refusal: None,
-            size: 1 << 40,
-            used: 0,
+            room: Room { size: 1 << 40, ..Room::default() },
             promised: (machine as u64) << 30,
         };
         let disks = Disks { disks: (0..3).map(disk).collect(), fit: vec![0, 1, 2], replicas: 3 };

@@ -9,11 +9,13 @@
 //! | [`disks`] | The choice of holders |
 //! | [`logs`] | The replicas of a job that has logs. They are in the view, and fetch what they lack by themselves |
 //! | [`results`] | The holders of an archived job's results, which are told what to copy |
+//! | [`leveling`] | Moving results from crowded disks to far emptier ones |
 //!
 //! A copy too many is dropped only once all those that stay have just been read. An idle node may not have noticed yet
 //! that its disk is dead, or that a file is damaged.
 
 mod disks;
+mod leveling;
 mod logs;
 mod results;
 
@@ -21,6 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use disks::Disks;
+use leveling::Leveler;
 pub use logs::obstacle;
 pub use results::{archive_if_stored, locate, locate_logs};
 
@@ -58,6 +61,7 @@ pub struct Repairer {
     /// The generation of the nodes for which all jobs were last put there.
     generation: u64,
     next_archive_pass: Duration,
+    leveler: Leveler,
 }
 
 fn no_later_than(due: &mut BTreeMap<JobId, Duration>, id: JobId, time: Duration) {
@@ -117,6 +121,7 @@ impl Repairer {
             self.next_archive_pass = cx.now + cx.config.heartbeat / 5;
             nodes.forget_old_reads_and_refusals(cx);
             self.look_at_results(cx, nodes, jobs);
+            self.leveler.run(cx, nodes, jobs, |id| !self.results_due.contains_key(&id));
         }
     }
 
@@ -155,8 +160,11 @@ impl Repairer {
             let job = jobs.get(id).filter(|job| job.committed.is_archived() && job.committed.len() > 0);
             let Some(plan) = job.and_then(|job| job.plan()).filter(|plan| plan.store.is_none()) else { continue };
             shards += plan.shards.max(SHARDS_PER_ARCHIVE_MIN);
-            let disks = Disks::new(cx, nodes, id, &plan, true);
-            if !results::repair(cx, nodes, &disks, jobs, id) {
+            let finding = results::repair(cx, nodes, &mut Disks::new(cx, nodes, id, &plan, true), jobs, id);
+            if finding.has_spares {
+                self.leveler.await_spares(cx);
+            }
+            if !finding.is_settled {
                 self.results_due.insert(id, cx.now + cx.config.failure_timeout);
             }
         }

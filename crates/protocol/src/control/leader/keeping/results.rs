@@ -63,16 +63,44 @@ pub fn archive_if_stored(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: J
     }
 }
 
-/// Has each result of an archived job copied to enough machines, and dropped from any others. Says whether all are.
-pub fn repair(cx: &mut Context, nodes: &mut Nodes, disks: &Disks, jobs: &mut Jobs, id: JobId) -> bool {
+/// For each node that is to get some results of a run, the nodes to copy them from.
+#[derive(Default)]
+pub struct Orders(BTreeMap<Place, BTreeMap<Place, ShardSet>>);
+
+impl Orders {
+    pub fn add(&mut self, shard: Shard, source: Place, target: Place) {
+        self.0.entry(target).or_default().entry(source).or_default().insert(shard);
+    }
+
+    pub fn send(self, cx: &mut Context, nodes: &Nodes, run: RunId) {
+        for (target, sources) in self.0 {
+            let sources = sources.into_iter().map(|(source, shards)| (nodes.address(source).clone(), shards));
+            cx.send(nodes.address(target), Message::CopyResults(run, sources.collect()));
+        }
+    }
+}
+
+/// How an archived job's results lie.
+pub struct Finding {
+    /// Each is on as many machines as it should be, and on no more.
+    pub is_settled: bool,
+    pub has_spares: bool,
+}
+
+/// Has each result of an archived job copied to enough machines, and any spare copy dropped from the fullest disk.
+pub fn repair(cx: &mut Context, nodes: &mut Nodes, disks: &mut Disks, jobs: &mut Jobs, id: JobId) -> Finding {
     let (run, shards) = (jobs[id].committed.run_with_results(), jobs[id].plan().map_or(0, |plan| plan.shards));
-    // For each node that is to get some results, the nodes to copy them from.
-    let mut orders: BTreeMap<Place, BTreeMap<Place, ShardSet>> = BTreeMap::new();
+    let mut orders = Orders::default();
     let mut surplus: BTreeMap<Place, ShardSet> = BTreeMap::new();
-    let (mut checks, mut is_settled, mut is_lost) = (Checks::default(), true, false);
+    let (mut checks, mut is_settled, mut is_lost, mut has_spares) = (Checks::default(), true, false, false);
     // The holders of the last shard that had too few, its group, and the nodes that are to join them.
     let mut last_choice: Option<(Vec<Place>, Shard, Vec<Place>)> = None;
-    for (shard, holders) in (0..).zip(replicas_by_shard(nodes, run, shards)) {
+    for (shard, mut holders) in (0..).zip(replicas_by_shard(nodes, run, shards)) {
+        let lengths = holders.iter().filter_map(|place| nodes.up[place].result_bytes.get(&run));
+        let bytes = lengths.copied().min().unwrap_or(0);
+        if holders.len() > disks.replicas {
+            holders.sort_by_key(|&place| disks.fullness(place));
+        }
         let keepers = keepers_among(disks, holders.iter().copied());
         is_settled &= keepers.len() == disks.replicas && holders.len() == keepers.len();
         if holders.is_empty() {
@@ -82,7 +110,7 @@ pub fn repair(cx: &mut Context, nodes: &mut Nodes, disks: &Disks, jobs: &mut Job
             last_choice.take_if(|(holders, of, _)| (&*holders, *of) != (&keepers, group));
             let (.., targets) = last_choice.get_or_insert_with(|| {
                 let mut all = keepers.clone();
-                while let Some(target) = disks.choose(&all, 0, seed).filter(|_| all.len() < disks.replicas) {
+                while let Some(target) = disks.choose(&all, bytes, seed).filter(|_| all.len() < disks.replicas) {
                     all.push(target);
                 }
                 (keepers.clone(), group, all.split_off(keepers.len()))
@@ -90,19 +118,24 @@ pub fn repair(cx: &mut Context, nodes: &mut Nodes, disks: &Disks, jobs: &mut Job
             // Sources take turns, in case one cannot be reached or cannot read its disk.
             let source = holders[mix(cx.now.as_secs(), group.into()) as usize % holders.len()];
             for &target in &*targets {
-                orders.entry(target).or_default().entry(source).or_default().insert(shard);
+                orders.add(shard, source, target);
+                *disks.room(target) = disks.room(target).with(bytes);
             }
-        } else if holders.len() > keepers.len() && checks.are_read(cx, nodes, &keepers, run.shard(shard)) {
+        } else if holders.len() > keepers.len() {
+            has_spares = true;
+            if !checks.are_read(cx, nodes, &keepers, run.shard(shard)) {
+                // By the next look, another disk may be the fullest.
+                checks.are_read(cx, nodes, &holders, run.shard(shard));
+                continue;
+            }
             for &place in holders.iter().filter(|place| !keepers.contains(place)) {
                 surplus.entry(place).or_default().insert(shard);
+                *disks.room(place) = disks.room(place).without(bytes);
             }
         }
     }
     checks.send(cx, nodes, run);
-    for (target, sources) in orders {
-        let sources = sources.into_iter().map(|(source, shards)| (nodes.address(source).clone(), shards));
-        cx.send(nodes.address(target), Message::CopyResults(run, sources.collect()));
-    }
+    orders.send(cx, nodes, run);
     // A node that has yet to confirm an earlier order may have dropped a copy that this one counts on.
     if nodes.up.values().all(|peer| !peer.surplus.contains_key(&run)) {
         for (place, shards) in surplus {
@@ -115,7 +148,7 @@ pub fn repair(cx: &mut Context, nodes: &mut Nodes, disks: &Disks, jobs: &mut Job
     {
         job.rewind_if_missed(cx, is_lost, nodes.absence());
     }
-    is_settled
+    Finding { is_settled, has_spares }
 }
 
 /// The first of some holders that can be counted on and are on distinct machines, up to the number of replicas.
@@ -130,7 +163,7 @@ fn keepers_among(disks: &Disks, holders: impl IntoIterator<Item = Place>) -> Vec
 }
 
 /// For each shard of a run, the nodes that are up and have its result.
-fn replicas_by_shard(nodes: &Nodes, run: RunId, shards: Shard) -> Vec<Vec<Place>> {
+pub fn replicas_by_shard(nodes: &Nodes, run: RunId, shards: Shard) -> Vec<Vec<Place>> {
     let mut replicas = vec![Vec::new(); shards as usize];
     for (&place, peer) in &nodes.up {
         let Some(held) = peer.results.get(&run) else { continue };

@@ -1,5 +1,5 @@
 # One account of room
-<!-- Many bugs at once -->: Who may fill a disk how far, and which copy goes -->
+<!-- The cluster: Who may fill a disk how far, and which copy goes -->
 
 Admission, the logs, the uploads and the leader's repairs each had their own sum of what a disk held, and their own limit. Repairs could thus take the room of jobs and of imports, and nothing gave it back.
 

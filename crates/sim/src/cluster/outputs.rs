@@ -133,7 +133,11 @@ impl<A> Cluster<A> {
                 others.flat_map(|(_, other)| other.results(job).map(|shard| (shard, other.machine()))).collect();
             let replicas = self.hosts[host].config.replicas();
             let is_spare = |shard| copies.iter().filter(|copy| copy.0 == shard).count() >= replicas;
-            let spare: Vec<_> = surplus.iter().filter(|&&(of, shard)| of == job && is_spare(shard)).collect();
+            let (spare, needed): (Vec<_>, Vec<_>) =
+                surplus.iter().copied().filter(|&(of, _)| of == job).partition(|&(_, shard)| is_spare(shard));
+            if self.hosts[host].results(job).any(|shard| needed.contains(&(job, shard))) {
+                self.chronicle.reach("an order to drop a result comes when it is needed");
+            }
             self.process(host).surplus.extend(spare);
         }
     }

@@ -1,11 +1,15 @@
 //! Disks that are mostly full. Spare copies have to go, and no others.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use seamline_protocol::{BlobId, Config, Profile};
 
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
+use crate::dice::Dice;
 use crate::fault::Fault;
+use crate::host::Host;
 use crate::scenario::Job;
 use crate::toy::Toy;
 use crate::world::World;
@@ -120,4 +124,63 @@ fn jobs_run_again_on_disks_that_are_four_fifths_full_after_any_outage_of_a_minor
         world.run_for(20).unwrap();
         assert!(world.known.iter().all(|known| known.ending.is_some()), "{used:?} of {size}");
     }
+}
+
+/// Lets faults strike while copies come and go. Every second, each result must be on three machines, but for the disks
+/// that have been harmed. The world checks that of an upload whenever a copy is deleted.
+fn storm_on_full_disks(seed: u64, faults: &[Fault]) -> World {
+    let (mut world, mut dice) = (four_fifths_full(), Dice::new(seed));
+    world.dice = Dice::new(seed + 1);
+    for second in 0..160 {
+        if second < 110 && dice.percent(20) {
+            world.strike(dice.one_of(faults)).unwrap();
+        }
+        world.run_for(1).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        let hosts = &world.cluster.hosts;
+        let (job, known) = (&world.scenario.jobs[second % RESULTS as usize], &world.known[second % RESULTS as usize]);
+        let held: Vec<BTreeSet<u32>> = hosts.iter().map(|host| host.results(job.id()).collect()).collect();
+        for shard in 0..known.shards.unwrap() {
+            let counts = |(host, held): &(&Host, &BTreeSet<u32>)| {
+                held.contains(&shard) || world.copies.damaged().contains(host.machine())
+            };
+            assert!(hosts.iter().zip(&held).filter(counts).count() >= 3, "seed {seed}: a needed result has gone");
+        }
+    }
+    world
+}
+
+const STORMS: u64 = 6;
+
+#[test]
+fn only_spare_copies_go_while_nodes_stop_and_links_fail() {
+    use Fault::*;
+    let faults = [Kill, Kill, PowerCut, Freeze, Freeze, Stall, Partition, CutLinks, FoulWeather, ClockJump, Join];
+    let mut has_dropped = false;
+    for seed in storms() {
+        let world = storm_on_full_disks(seed, &faults);
+        assert!(!world.has_reached("an order to drop a result comes when it is needed"), "seed {seed}");
+        has_dropped |= world.has_reached("a copy of an upload is dropped");
+        assert_last_job_ends(seed, world);
+    }
+    assert!(has_dropped);
+}
+
+#[test]
+fn only_spare_copies_go_while_disks_fail() {
+    use Fault::*;
+    for seed in storms() {
+        let world =
+            storm_on_full_disks(seed, &[Kill, Kill, PowerCut, Freeze, Partition, SickDisk, SickDisk, Corrupt, Wipe]);
+        assert_last_job_ends(seed, world);
+    }
+}
+
+fn storms() -> std::ops::Range<u64> {
+    std::env::var("FROM").map_or(0..STORMS, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 20)
+}
+
+fn assert_last_job_ends(seed: u64, mut world: World) {
+    world.calm();
+    world.run_for(60).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    assert!(world.known.iter().all(|known| known.ending.is_some()), "seed {seed}: {:?} are used", used(&world));
 }

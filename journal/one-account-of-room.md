@@ -16,7 +16,13 @@ Admission, the logs, the uploads and the leader's repairs each had their own sum
 1. Drop a copy if enough nodes of a better rank confirm theirs. That ignores how full a disk is. And a node that leaves may hand its copy to the very node that has just counted on it.
 2. Drop it if any others confirm theirs, and give up when asked for a confirmation meanwhile. Take the last attempt to begin among those that succeed. Its witnesses have given up their own, and began none that succeeded. So they keep their copies.
 
-The simulator counts the copies of a job's upload whenever one is deleted.
+The simulator counts the copies of a job's upload whenever one is deleted. Two tests let random faults strike five disks that are four fifths full, and demand that only spare copies go and that a last job ends.
+
+## What was wrong at first
+
+- Each holder counted only on its own copies to go. On level disks it was no longer the fullest after one blob, so on real nodes 200 spare copies were not gone in five minutes. The simulator's tests had too few blobs to show it. A holder now counts on the others' too.
+- A sixteenth of the disk for each user let a dozen users take most of what a running job had been promised. Together they now get an eighth of that.
+- A job that waits is still started by the whole of `--disk`, and not by 27/32. Estimates are generous, so that lets more jobs end, and one that runs out gives the same advice.
 
 ## The costs
 

@@ -8,4 +8,4 @@
 
 **The fix.** They count until they are deleted, for all but the importer. It is part of [one account of room](../one-account-of-room.md), which gives the costs.
 
-**The test** is `spare_uploads_leave_room_for_results_that_are_imported_late`.
+**The test** is `spare_uploads_leave_room_for_results_that_are_imported_late`. The tester's own case now needs `cluster recover --skip-unreadable`. With that it fails on real nodes without the fix, and passes with it.

@@ -82,6 +82,19 @@ fn spare_copies_of_an_upload_go_when_nodes_are_back() {
     assert!(world.scenario.jobs[0].submission.blobs.iter().all(|&blob| copies(blob) == 3), "spare copies stay");
 }
 
+#[test]
+fn many_small_spare_copies_go_soon_from_level_disks() {
+    let mut upload = upload(0);
+    upload.blobs = (0..200).map(|byte| Bytes::from(vec![byte; 4 << 10])).collect();
+    upload.submission.blobs = upload.blobs.iter().map(|blob| BlobId::of(blob)).collect();
+    let mut world = World::staged(with_disk(2 << 20), 4, vec![upload]);
+    world.run_until(|world| world.has_reached("a job is archived")).unwrap();
+    assert!(world.kill(0, 30 * SECOND).unwrap());
+    world.run_for(70).unwrap();
+    let copies = |blob| world.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob)).count();
+    assert!(world.scenario.jobs[0].submission.blobs.iter().all(|&blob| copies(blob) == 3), "spare copies stay");
+}
+
 /// Three users' uploads and many results fill four fifths of five disks. A last job comes after the outage.
 fn four_fifths_full() -> World {
     let mut jobs = results(RESULTS);
@@ -146,6 +159,7 @@ fn storm_on_full_disks(seed: u64, faults: &[Fault]) -> World {
             assert!(hosts.iter().zip(&held).filter(counts).count() >= 3, "seed {seed}: a needed result has gone");
         }
     }
+    assert!(!world.has_reached("a copy of an upload goes that is not spare"), "seed {seed}");
     world
 }
 

@@ -392,8 +392,8 @@ impl World {
         Ok(())
     }
 
-    /// When a copy of a job's upload goes, it is still on all its replicas, but for the disks that faults have harmed. A
-    /// node that leaves may have had to settle for most of them.
+    /// When a copy of a job's upload goes, it is still on most of its replicas, but for the disks that faults have
+    /// harmed. Only a node that leaves, or that replaces a file which it cannot read, may settle for fewer than all.
     fn check_dropped(&mut self, blob: BlobId) -> Result<(), Violation> {
         let mut jobs = self.scenario.jobs.iter().zip(&self.known);
         if !jobs.any(|(job, known)| known.shards.is_some() && !known.forgetting && job.submission.blobs.contains(&blob))
@@ -403,8 +403,10 @@ impl World {
         self.cluster.chronicle.reach("a copy of an upload is dropped");
         let keepers = self.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob)).map(Host::machine);
         let machines: BTreeSet<_> = keepers.chain(self.copies.damaged().iter().map(String::as_str)).collect();
-        let (config, has_one_left) = (&self.scenario.config, self.cluster.chronicle.reached.contains("fault: Leave"));
-        let enough = machines.len() >= if has_one_left { config.quorum() } else { config.replicas() };
+        if machines.len() < self.scenario.config.replicas() {
+            self.cluster.chronicle.reach("a copy of an upload goes that is not spare");
+        }
+        let enough = machines.len() >= self.scenario.config.quorum();
         require!(enough, Durability, "a copy of blob {blob} is dropped, which leaves it only on {machines:?}");
         Ok(())
     }

@@ -82,14 +82,17 @@ impl Census {
             return Some(self.repair(cx, blob, keepers));
         }
         let is_me = |node: &&Member| node.profile.address == *cx.address();
+        // The others shed theirs meanwhile. Without counting on that, each of some level disks would stop after one blob.
+        for node in blob.ranking.iter().map(|node| &node.profile.address) {
+            if self.has(node, blob.id) == Some(true) && keepers.iter().all(|keeper| keeper.profile.address != *node) {
+                self.expect(node, |room| room.without(blob.length));
+            }
+        }
         if keepers.iter().any(is_me) {
             return self.pass_on(cx, blob, &keepers);
         }
         // Nothing is deleted from a disk for as long as that fails.
-        blob.ranking.iter().any(is_me).then(|| {
-            self.expect(cx.address(), |room| room.without(blob.length));
-            Step::Shed(addresses(&keepers))
-        })
+        blob.ranking.iter().any(is_me).then(|| Step::Shed(addresses(&keepers)))
     }
 
     /// The holders whose copies should stay: the emptiest within the window, and then the first beyond it.

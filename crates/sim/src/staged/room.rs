@@ -170,7 +170,7 @@ fn only_spare_copies_go_while_nodes_stop_and_links_fail() {
     use Fault::*;
     let faults = [Kill, Kill, PowerCut, Freeze, Freeze, Stall, Partition, CutLinks, FoulWeather, ClockJump, Join];
     let mut has_dropped = false;
-    for seed in storms() {
+    for seed in 0..STORMS {
         let world = storm_on_full_disks(seed, &faults);
         assert!(!world.has_reached("an order to drop a result comes when it is needed"), "seed {seed}");
         has_dropped |= world.has_reached("a copy of an upload is dropped");
@@ -182,15 +182,11 @@ fn only_spare_copies_go_while_nodes_stop_and_links_fail() {
 #[test]
 fn only_spare_copies_go_while_disks_fail() {
     use Fault::*;
-    for seed in storms() {
+    for seed in 0..STORMS {
         let world =
             storm_on_full_disks(seed, &[Kill, Kill, PowerCut, Freeze, Partition, SickDisk, SickDisk, Corrupt, Wipe]);
         assert_last_job_ends(seed, world);
     }
-}
-
-fn storms() -> std::ops::Range<u64> {
-    std::env::var("FROM").map_or(0..STORMS, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 20)
 }
 
 fn assert_last_job_ends(seed: u64, mut world: World) {

@@ -117,6 +117,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Importing after a recovery](importing-after-a-recovery.md) | How the two sides of a recovery come together |
 | [Leases for outputs](leases-for-outputs.md) | Which node publishes a detached job's output, and how it knows that it has the real storage |
 | [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
+| [One account of room](one-account-of-room.md) | Who may fill a disk how far, and which copy goes |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
 | [Placement](placement.md) | Who runs and who holds each shard |

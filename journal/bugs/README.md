@@ -68,8 +68,12 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A120. A recovery during an upgrade could fail a job that was done](A120-a-recovery-during-an-upgrade.md)
 - [A121. A revocation that only an unreadable file holds](A121-a-revocation-in-an-unreadable-file.md)
 - [A recovery on a nearly full disk set a survivor's log aside for good](B1-a-log-set-aside-for-good.md)
+- [B2: results stayed piled up after an outage](B2-results-that-stayed-piled-up.md)
+- [B3: spare copies of uploads stayed](B3-spare-copies-of-uploads.md)
 - [A second power cut during an automatic recovery stopped the cluster](B4-a-member-that-never-had-a-log.md)
 - [B5. A disk that took writes and failed every read went on counting](B5-a-disk-that-fails-every-read.md)
+- [B6: a job was admitted to more disk than it got](B6-admitted-to-more-disk-than-it-got.md)
+- [B8: uploads took the room of an import](B8-uploads-took-an-imports-room.md)
 - [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
 - [C4: a key's job was not found once its model went another way](C4-a-key-and-the-way-of-its-model.md)
 - [C5: a repeated upload is refused for its size](C5-a-repeated-upload-that-would-not-fit.md)
@@ -157,6 +161,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [G1. Jobs that waited for disk kept the leader busy](G1-jobs-that-wait-for-disk.md)
 - [G3: a token quoted from a list](G3-a-token-quoted-from-a-list.md)
 - [G4: a name taken for the start of an id](G4-a-name-taken-for-the-start-of-an-id.md)
+- [G5: two users kept a third from uploading](G5-two-users-kept-a-third-from-uploading.md)
 - [G7: a repeated submission shares its job again](G7-a-repeat-that-shares-again.md)
 - [A name that was once a user's gave a right to another's map](G8-a-name-that-was-once-ones-own.md)
 - [G9: a withdrawal from nobody](G9-a-withdrawal-from-nobody.md)

@@ -178,19 +178,25 @@ def writes_of(s3, *arguments):
 
 def kill_at(is_fatal, s3, *arguments):
     """Kills a command when it sends a request for which `is_fatal(method, path)`. Such requests never arrive."""
-    struck = threading.Event()
+    struck, is_over = threading.Event(), threading.Event()
 
     def judge(method, path):
+        if is_over.is_set():
+            return "hang"
         if is_fatal(method, path):
             struck.set()
             return "hang"
 
-    with stores.serving(stores.Proxy(s3.port, judge)) as port:
+    with stores.serving(proxy := stores.Proxy(s3.port, judge)) as port:
         with started(jobs.command(*arguments), env=os.environ | s3.env(port), stdout=subprocess.DEVNULL) as writer:
             while writer.poll() is None and not struck.wait(0.01):
                 pass
-            # The requests that were sent side by side with it get their answers.
+            # The requests that were sent side by side with it get their answers, however long the store takes.
             time.sleep(0.5)
+            with proxy.lock:
+                is_over.set()
+            while writer.poll() is None and proxy.passed[None] < proxy.done[None]:
+                time.sleep(0.01)
     return struck.is_set()
 
 

@@ -202,6 +202,11 @@ class Cluster:
     def count_in_logs(self, words):
         return sum(log.read_text(errors="replace").count(words) for log in self.folder.glob("logs/*.log"))
 
+    def await_decision(self, job, words):
+        """Waits for what the leader logs of a job. It logs before it commits, but a confirmed answer waits for that."""
+        until(lambda: self.count_in_logs(words), repr(words))
+        until(lambda: self.status(job)["confirmed"], f"the commit of {words!r}")
+
     def recover(self, at=None, skip_unreadable=False):
         """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL."""
         where = f"https://{self.nodes()[at]['address']}" if at else self.folder
@@ -213,6 +218,14 @@ class Cluster:
 
     def disk(self, name):
         return self.folder / name
+
+    def has_written(self, name, content):
+        """Whether one of a node's files has these bytes. The node may delete any of them meanwhile."""
+        for path in self.disk(name).glob("files/*"):
+            with contextlib.suppress(FileNotFoundError):
+                if content in path.read_bytes():
+                    return True
+        return False
 
     def signal(self, number, names):
         for name in names:

@@ -11,7 +11,7 @@ from vouching import finish
 
 
 def await_move(cluster, job):
-    rig.until(lambda: cluster.count_in_logs(f"job {job}: its results have moved"), "the move")
+    cluster.await_decision(job, f"job {job}: its results have moved")
 
 
 @pytest.mark.parametrize("is_recorded", [True, False], ids=["after the move", "before the move is recorded"])

@@ -29,7 +29,7 @@ def test_a_job_whose_publication_has_failed_stays_failed_though_the_other_side_h
     may_write = threading.Event()
     bucket.meddle = lambda request: is_map(request) and not may_write.wait(rig.HANG_SECONDS)
     all_serve(cluster, job := cluster.ask("label", "mosaic:64x64", "-o", "s3://bucket/map.tif", "--detach")[0]["job"])
-    rig.until(lambda: any(b"map.tif" in it.read_bytes() for it in cluster.disk("n3").glob("files/*")), "n3's copy")
+    rig.until(lambda: cluster.has_written("n3", b"map.tif"), "n3's copy")
     cluster.kill("n3")
     cluster.add()
     may_write.set()

@@ -41,5 +41,5 @@ def test_results_in_the_store_outlast_a_snapshot_from_before_their_archiving(up,
     etcd.control("snapshot", "restore", tmp_path / "snapshot", *etcd.member)
     with etcd.running():
         cluster.start("n1")
-        assert cluster.recover()["recovered"]
+        rig.until(lambda: cluster.recover()["recovered"], "etcd to be halted")
         assert (cluster.fetch(client.id()) == labels).all()

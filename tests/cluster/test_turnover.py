@@ -104,7 +104,7 @@ def test_a_lost_result_is_made_again_while_a_node_keeps_restarting(up):
     cluster, model = up(8, "--replicas", 1), ("mosaic:1024x1024,seed=1", "--tile", 64)
     client = cluster.follow(*model, "--shards", 64)
     labels = client.job().labels
-    rig.until(lambda: cluster.count_in_logs("is archived"), "the job to be archived")
+    cluster.await_decision(client.id(), "is archived")
     victims = sorted(set(cluster.workers()) - set(cluster.voters()))
     cluster.kill(*victims)
     cluster.wipe(*victims)

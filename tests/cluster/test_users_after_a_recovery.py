@@ -14,7 +14,7 @@ def session(cluster, name, token):
 def test_a_user_who_was_revoked_only_on_the_missing_machines_does_not_come_back(up):
     cluster = up(3)
     ada, eve = (users.add(cluster, name) for name in ("ada", "eve"))
-    rig.until(lambda: any(b'"eve"' in it.read_bytes() for it in cluster.disk("n3").glob("files/*")), "n3's copy")
+    rig.until(lambda: cluster.has_written("n3", b'"eve"'), "n3's copy")
     cluster.kill("n3")
     users.revoke(cluster, "eve")
     cluster.kill("n1", "n2")

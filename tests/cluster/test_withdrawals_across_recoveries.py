@@ -55,6 +55,8 @@ def test_a_withdrawal_reaches_a_twin_that_a_stale_machine_has_brought(up, tmp_pa
     kill_during(cluster, survivor, job)
     rig.until(lambda: cluster.status(job)["state"] == "done", "the end")
     cluster.voters()
+    # The end was committed by any three voters. A member answers a read only once it has caught up.
+    rig.until(lambda: "header" in cluster.call_etcd(stale, "kv/range", {"key": "AA=="}), "its member to have the end")
     cluster.kill(stale)
     cluster.ask(deed, job, *["bob"] * (deed == "unshare"))
     cluster.kill(*last)

@@ -16,6 +16,22 @@ Every full run of the Python tests had one to three failures, and never the same
 
 Reading gave the least for its cost. We had expected the limits on wall time to be the weak spot. They were not: at a load of 150 on 32 cores, a line that is due within 1.5 s came after 0.6, and a removal that is due within 5 s after 3.1. Each node has a session of its own, and Linux shares the cores between sessions.
 
+## A reading of the newest tests
+
+After [K401](bugs/K401-a-move-that-was-not-yet-recorded.md), a model that had written none of them read the tests of clusters and of publishing that had changed since 34e2d569. None of these races had failed a run. No limit, seed or workload was changed.
+
+| Test | The race | It now waits for |
+|---|---|---|
+| `a_lost_result_is_made_again_while_a_node_keeps_restarting` | The leader logs an archiving before it commits that. With the disks wiped before the archiving, the test failed, since nothing was rewound | A confirmed status after the line (`await_decision`) |
+| Both that use `await_move` | The same for a move. They passed in either order, but "after the move" might not have been that | The same |
+| `results_in_the_store_outlast_a_snapshot_from_before_their_archiving` | `recover` changes nothing until a node has halted the restored etcd. That is from reading: a slow store did not stage it | The halt, as its neighbours do |
+| `a_withdrawal_reaches_a_twin_that_a_stale_machine_has_brought` | Three of four voters commit the job's end, and the fourth could be killed without it | A read from that member |
+| Two that look for a node's copy on its disk | A segment could be deleted between the listing and the read | The bytes, in whatever files remain (`has_written`) |
+| Those that use `writers.kill_at` | A request could land after the half second that it was given, while the test copied the store | The store's answer to each |
+
+Six other tests kill nodes soon after the line about an archiving. They passed with the kill several seconds before it, and are unchanged.
+`test_forgetting_frees_a_full_store` allows 6 s for a sweep that comes after 4.0, even at a load of 200. A stall of 2 s would fail it.
+
 ## The limit on memory
 
 With the least memory that admitted it, 76 MiB, one job peaked at 71 to 79 MiB. Only 34 of those were its heap. The program's code took 35 to 38, and we had set aside 28.

@@ -473,6 +473,26 @@ Each was read by somebody who did not write it.
 - **The helper that knows a stream's end, and K66's test: accepted.** The first missed ends, and the second demanded what made a repeated `forget` unsafe.
 - **Not reviewed:** one case of F87's test, which demanded the refusal that F100 removes, and gave way to two cases of names that have moved.
 
+### A second review of the changes since dbc47c72
+
+A model that had written none of them read each removed or changed check in these files.
+
+| Where | Change | Verdict |
+|---|---|---|
+| `test_publishing.py` | A job whose store fails after its commit no longer fails | Intended. The successor demands the old map meanwhile, a reason, and the new map in the end |
+| The same | A woken publisher's parts are waited for, and the files are counted before it wakes | As strict. The count is demanded again afterwards |
+| `privacy.py` | A withdrawal has no grace, and counts on every node | Stricter |
+| `recording.py` | Only a harmed node's 422 is repeated. With a store no side is hidden, and more faults count as minor | Stricter |
+| The same | Suspended users are confirmed after a recovery | Intended. By itself that would hide a needless suspension |
+| `test_stores.py` | Tombstones and proofs are left in a store | Intended, and both are counted exactly |
+| `test_stored_states.py` | Conversions are tested only for releases that need one, and a refusal only for another engine | As strict for the old releases. It does not resume an unfinished job of this engine |
+| `test_mosaics.py` | Reads are traced, on one thread, and may be 1.26 times the input where it was 1.2 | Accepted. The old count had no floor, and 1.25 is the documented goal. Ten runs on one and two threads gave 1.06 to 1.13 |
+| `test_hangs.py` | A leader that stutters may hand over | Accepted. Only its own logged stutter excuses a term |
+| `test_graph_truth.py`, `test_promise_check.py` | More cases must converge, and more refusals are breaches | Stricter |
+| `test_predictions.py`, `verdict.py`, `clients.py` | Smaller windows, and more facts in a record | No demand has changed |
+| `test_adding_a_store.py` | It waits for the object | Accepted, since the move is in the background |
+| `test_predict.py`, `test_predict_updates.py` | Calls are counted by an object that looks the same in both runs | As strict. A function that has changed is now meant to be compared on every window |
+
 ## The documents against the frozen list
 
 The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](bugs/H70-H71-forgetting-twice.md),

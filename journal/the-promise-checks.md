@@ -492,6 +492,9 @@ A model that had written none of them read each removed or changed check in thes
 | `test_predictions.py`, `verdict.py`, `clients.py` | Smaller windows, and more facts in a record | No demand has changed |
 | `test_adding_a_store.py` | It waits for the object | Accepted, since the move is in the background |
 | `test_predict.py`, `test_predict_updates.py` | Calls are counted by an object that looks the same in both runs | As strict. A function that has changed is now meant to be compared on every window |
+| `test_fractions.py`, `test_unlike_scenes.py` | Logits near 10⁴ in place of 10⁹, and snow among reflectances in place of bytes | Intended. The old inputs are to be refused, and other tests demand that |
+| `test_predict_updates.py` | A stopped update's refusal no longer counts the missing chunks | Intended. Three other readers must now refuse it too |
+| The unit test of revocations | A token from another branch with more recoveries no longer stands | The old test demanded X204. Every other case is kept |
 
 ## The documents against the frozen list
 

@@ -1,0 +1,9 @@
+# C401, C402: small jobs keep a large one queued
+
+**Open. Found by** a tester of the core.
+
+A job for two thirds of the disk stayed queued behind a tiny one whose input hung, and held back every long job (C401). Small jobs of 36 s each that overlapped starved it (C402).
+
+`lack_of_disk` doubles a job's need as soon as any other has started. `make_way` assumes that all started jobs will end, and stops holding back brief jobs once one has run for 20 s. The margin should be the smaller of the two needs, a paused job should count as staying, and a user whose job has passed and stayed should not pass again.
+
+`test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting` is expected to fail.

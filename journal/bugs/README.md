@@ -85,6 +85,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C203: An open reader of a Zarr on a disk got a corner of the new map](C203-an-open-zarr-and-another-grid.md)
 - [C204: an import turned a job that had failed into one that was done](C204-an-import-changed-a-jobs-end.md)
 - [C205: after etcd was restored, results in the store were taken for lost](C205-stored-results-taken-for-lost.md)
+- [C401, C402: small jobs keep a large one queued](C401-a-paused-job-held-up-all-long-ones.md)
+- [C403: a user gets a share of time for each priority](C403-a-share-for-each-priority.md)
+- [C404: a small worker has a huge job refused](C404-a-small-worker-and-a-huge-job.md)
 - [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
 - [A file on a server without ETags and dates was known by its size alone](D2-a-server-that-names-no-version.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
@@ -496,6 +499,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [P303: A notebook showed a later map as a result's picture](P303-the-picture-of-a-later-map.md)
 - [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
+- [Q14: small nodes refuse a small graph](Q14-a-small-graph-on-small-nodes.md)
 - [A recovery went on past a survivor that it could not read](Q21-a-survivor-that-could-not-be-read.md)
 - [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
 - [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)

@@ -97,3 +97,36 @@ def test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it(up, tmp_
     settings = ("--tile", 32, "--tolerance", 0, "--max-rounds", 60, "--dry-run", "--cluster", cluster.folder)
     # Its 17.3 MiB are more than the 27/32 of these disks that a job's copies may fill.
     assert jobs.run("marginals", rig.write_frustrated(tmp_path, 192, seed=1), *settings).returncode == 3
+
+
+@pytest.mark.known_bug("Q30", certain=False)
+def test_a_dry_run_that_lacks_memory_tells_the_same_disk():
+    def dry_run(memory):
+        outcome = jobs.run(
+            "label",
+            "mosaic:32768x32768",
+            "--tile",
+            32,
+            "--threads",
+            1,
+            "--memory",
+            memory,
+            "--disk",
+            "1000GiB",
+            "--dry-run",
+            "--json",
+        )
+        return jobs.events_of(outcome.stdout)[0]
+
+    short, ample = dry_run("256MiB"), dry_run("2GiB")
+    assert "memory" in short["refusal"] and not ample["refusal"]
+    # What does not fit in memory is spilled.
+    assert short["disk_needed_bytes"] < 2 * ample["disk_needed_bytes"]
+
+
+@pytest.mark.known_bug("W51", certain=False)
+def test_a_local_cluster_that_has_grown_keeps_three_copies(up):
+    cluster = up(1)
+    cluster.add(), cluster.add()
+    users.put_blob(cluster, cluster.token(), b"precious")
+    assert users.within(10, lambda: len(list(cluster.folder.glob("n*/files/blob-*"))) == 3)

@@ -10,7 +10,9 @@
 
 **Later.** Each intent names the output just before it, so three outputs are finished too. A command whose map fails withdraws its claim, and restores the old map's confidence, unless another writer has claimed that since. [A Zarr in a store stays readable](../replacing-a-zarr.md). The tests are `test_a_map_is_finished_with_its_confidence_and_its_trust_map` and `test_the_old_confidence_comes_back_if_the_new_map_is_refused`.
 
-**What stays open.** No storage changes two names at once, so a kill can always come between them. A detached job takes no confidence back: a cancel is often followed at once by another submission, which a restore would overtake. Without an exchange of names OUT is absent for a moment, since a rename over it would lose a file that came just before. We checked that again: NFS has only `link`, which needs a free name, and `rename`, which has no condition. An absence that `versions` mends is better than a loss.
+**Later still.** A detached job took no confidence back, since a restore would overtake the next submission. [An undo now overtakes nobody](../undoing-a-companion.md).
+
+**What stays open.** No storage changes two names at once, so a kill can always come between them. Without an exchange of names OUT is absent for a moment, since a rename over it would lose a file that came just before. We checked that again: NFS has only `link`, which needs a free name, and `rename`, which has no condition. An absence that `versions` mends is better than a loss.
 
 **Tests.** `test_a_map_and_its_confidence_belong_together_once_both_are_finished` and `test_in_a_store_the_commit_of_the_confidence_decides_for_both`.
 

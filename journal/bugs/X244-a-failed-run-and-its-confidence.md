@@ -8,8 +8,8 @@
 
 **The fix.** Its install never counts as completed.
 
-**Open.** If the confidence's own install fails after its commit, it stays beside the old map. That install would have to be finished and then undone, on storage that has just failed. There was no time to try it.
+**A second case.** If the confidence's own install failed after its commit, it stayed beside the old map. That was the fourth bug here, so [the design was reopened](../undoing-a-companion.md).
 
-**Tests.** `test_a_failed_run_keeps_the_confidence_of_the_kept_map`, and for the open case `test_a_run_that_fails_in_its_confidence_leaves_the_old_one`.
+**Tests.** `test_a_failed_run_keeps_the_confidence_of_the_kept_map` and `test_a_run_that_fails_in_its_confidence_leaves_the_old_one`.
 
 **The cost.** Each failed run keeps two more versions of the confidence, until two runs have succeeded.

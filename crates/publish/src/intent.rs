@@ -21,16 +21,20 @@ use crate::storage::{Detail, unless_denied};
 const EARLIER_OUTPUTS_MAX: usize = 2;
 
 /// A claim without its secret.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Entry {
     draft: DraftId,
     seen: Position,
 }
 
+/// Another output, and a claim in its log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reference(String, Entry);
+
 #[derive(Serialize, Deserialize)]
 struct Intent<C> {
     /// The output that is committed just before it.
-    first: (String, Entry),
+    first: Reference,
     own: Entry,
     source: String,
     overwrite: bool,
@@ -50,14 +54,29 @@ impl Entry {
     }
 }
 
+impl Reference {
+    pub(crate) fn log(&self) -> Option<Log> {
+        Log::unread(Path::new(&self.0)).ok()
+    }
+
+    pub(crate) fn claim(&self) -> Claim {
+        self.1.claim()
+    }
+}
+
 impl Draft {
+    /// By this, the log of another output can name it.
+    pub fn reference(&self) -> Reference {
+        Reference(self.log.place().to_string(), Entry::of(self))
+    }
+
     /// Says that a command will commit these contents once it has committed another draft.
     pub fn intend(&self, contents: &Contents, first: &Draft) -> Result<(), OutputError> {
         let (log, own) = (&self.log, Entry::of(self));
         let write = || {
             let (Standing::Open, state) = log.trace(self.ticket())? else { return Ok(()) };
             let text = serde_json::to_vec(&Intent {
-                first: (first.log.place().to_string(), Entry::of(first)),
+                first: first.reference(),
                 own,
                 source: self.source.clone(),
                 overwrite: self.terms.overwrite,
@@ -80,9 +99,10 @@ impl Log {
         self.layout.draft(draft).join("intent.json")
     }
 
-    /// [Finishes the install](Log::finish_install) that a killed writer has left, and the commit that it has left undone.
+    /// [Finishes the install](Log::finish_install) that a killed writer has left, and the commit that it has left undone,
+    /// or its undoing of a companion.
     pub fn finish_commit(&self) -> Result<Log, OutputError> {
-        self.finish_after(EARLIER_OUTPUTS_MAX)
+        self.finish_after(EARLIER_OUTPUTS_MAX)?.without_orphan()
     }
 
     fn finish_after(&self, earlier_outputs: usize) -> Result<Log, OutputError> {
@@ -110,7 +130,7 @@ impl Log {
     fn due(&self, draft: DraftId, before_those: usize) -> io::Result<Option<(Draft, Contents)>> {
         let text = self.storage.read(&self.intent_of(draft))?.unwrap_or_default();
         let Ok(intent) = serde_json::from_slice::<Intent<Contents>>(&text) else { return Ok(None) };
-        let Ok(first) = Log::unread(Path::new(&intent.first.0)) else { return Ok(None) };
+        let Some(first) = intent.first.log() else { return Ok(None) };
         let is_possible = intent.own.draft == draft
             && intent.is_sound()
             && files::stamps(&self.shown(&self.tail, Detail::Sizes)?).map == intent.replaced;
@@ -118,7 +138,7 @@ impl Log {
             return Ok(None);
         }
         first.reread()?.finish_after(before_those).map_err(io::Error::other)?;
-        let is_due = first.trace(&intent.first.1.claim())?.0 == Standing::Published;
+        let is_due = first.trace(&intent.first.claim())?.0 == Standing::Published;
         let mut draft = Draft::new(self.clone(), Terms { overwrite: intent.overwrite, ..Terms::default() });
         draft.resume(intent.own.claim());
         draft.source = intent.source;

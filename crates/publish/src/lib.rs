@@ -25,6 +25,7 @@
 //! | `removal`, `indexes` | Deleting what has expired, unless it was edited or some `.vrt` shows it |
 //! | `draft` | One writer's way from its claim to its commit, and whose files it may replace |
 //! | `intent` | Committing for a writer that was killed between two of its outputs |
+//! | `companion` | Undoing a confidence whose map never came |
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
 //! | `authorship` | For whom the files that a job wants to read were published |
@@ -35,6 +36,7 @@
 #![forbid(unsafe_code)]
 
 mod authorship;
+mod companion;
 mod disk;
 mod draft;
 mod files;
@@ -57,6 +59,7 @@ mod zarr;
 pub use authorship::Authorship;
 pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
+pub use intent::Reference;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
 pub use placing::Receipts;

@@ -280,11 +280,12 @@ impl Log {
             if !matches!(standing, Standing::Open | Standing::Committed) {
                 return;
             }
-            standing = match state.overtaker(claim.seen) {
-                Some(other) if other.draft.claim != own => Standing::Overtaken(other.author.clone()),
-                Some(_) if state.is_pending => Standing::Committed,
-                Some(version) if version.stamps.is_some() => Standing::Published,
-                None if !state.withdrawn.contains(&own.number) => Standing::Open,
+            let committed = state.current.as_ref().filter(|it| it.draft.claim == own);
+            standing = match (committed, state.overtaker(claim.seen)) {
+                (Some(_), _) if state.is_pending => Standing::Committed,
+                (Some(version), _) if version.stamps.is_some() => Standing::Published,
+                (None, Some(other)) => Standing::Overtaken(other.author.clone()),
+                (None, None) if !state.withdrawn.contains(&own.number) => Standing::Open,
                 _ => Standing::Withdrawn,
             };
         })?;

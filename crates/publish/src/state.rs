@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::intent::Reference;
+
 /// A deletion is tried again until so many later installs have let versions expire.
 const EXPIRIES_MAX: usize = 4;
 
@@ -100,6 +102,12 @@ pub struct Version {
     pub(crate) is_provisional: bool,
     #[serde(default)]
     pub(crate) mark: Option<String>,
+    /// If it is a [companion](crate::companion), its map's claim, until the run is [completed](State::completed).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) companion_of: Option<Reference>,
+    /// If it undoes one, the [rank](Version::rank) of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) undoes: Option<u64>,
 }
 
 /// Names the folder in which an install keeps what it has found at OUT. No other log or copy of this one has that name.
@@ -119,7 +127,7 @@ pub(crate) enum Displaced {
     Unknown,
 }
 
-/// Claims rise from each version to the next: `previous.claim < current.claim < current.commit <= at.number`.
+/// `previous.rank <= current.rank <= current.claim < current.commit <= at.number`. Only an undo has the rank before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct State {
     pub at: Position,
@@ -145,7 +153,7 @@ pub(crate) struct State {
     pub retained: Vec<(KeptId, Option<u64>)>,
     /// The drafts whose folders something outside the log may name.
     pub pinned: BTreeSet<DraftId>,
-    /// Claims later than that of the current version, which must never commit.
+    /// Claims above the rank of the current version, which must not commit from now on.
     pub withdrawn: BTreeSet<u64>,
     /// The claims that have been allowed to [place](crate::placing) chunks since the last commit.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -163,7 +171,7 @@ impl State {
 
     /// The version that stops a writer who had read this position, if one does.
     pub fn overtaker(&self, seen: Position) -> Option<&Version> {
-        self.current.as_ref().filter(|it| seen.log != self.at.log || it.draft.claim.number > seen.number)
+        self.current.as_ref().filter(|it| seen.log != self.at.log || it.rank() > seen.number)
     }
 
     /// After a claim, whose number is that of the new state.
@@ -192,6 +200,11 @@ impl State {
         draft.start == 0 && self.placers.contains(&draft.claim.number)
     }
 
+    /// Whether a writer who may yet commit has been allowed to place chunks.
+    pub fn has_open_placer(&self) -> bool {
+        !self.placers.is_subset(&self.withdrawn)
+    }
+
     /// After a commit by a writer who had read `seen`, if that is allowed.
     pub fn committed(&self, seen: Position, version: Version) -> Option<State> {
         let claim = version.draft.claim;
@@ -201,9 +214,10 @@ impl State {
         assert!(self.last_claim() < claim.number && claim <= self.at, "a commit follows its claim, and that its read");
         let mut next = self.claimed();
         let version = Version { number: self.version() + 1, commit: next.at.number, ..version };
+        next.withdrawn.insert(claim.number);
+        next.withdrawn.retain(|&other| other > version.rank());
         next.replaced = next.current.replace(version);
         next.is_pending = true;
-        next.withdrawn.retain(|&other| other > claim.number);
         next.placers.clear();
         Some(next)
     }
@@ -228,6 +242,7 @@ impl State {
     /// of those before the last other one that was completed. Each expires if it `is_unused`, and is else set aside.
     pub fn completed(mut self, mut is_unused: impl FnMut(KeptId, &Version) -> bool) -> State {
         let last_completed = self.version().saturating_sub(std::mem::take(&mut self.uncompleted));
+        self.current.iter_mut().for_each(|it| it.companion_of = None);
         let versions = self.spares().map(|(_, version)| version).chain(&self.current);
         let last_converged = versions.filter(|it| !it.is_provisional).map(|it| it.number).max();
         for (id, version) in Vec::from_iter(self.earlier.extract_if(.., |(id, _)| id.version < last_completed)) {
@@ -265,7 +280,7 @@ impl State {
     }
 
     pub fn last_claim(&self) -> u64 {
-        self.current.as_ref().map_or(0, |it| it.draft.claim.number)
+        self.current.as_ref().map_or(0, Version::rank)
     }
 
     /// Whether a draft will never be committed from now on.
@@ -288,6 +303,11 @@ impl State {
 }
 
 impl Version {
+    /// Its place in the order of writers, which is the number of its claim unless it is an undo.
+    fn rank(&self) -> u64 {
+        self.undoes.unwrap_or(self.draft.claim.number)
+    }
+
     /// Where its install keeps the map that it finds.
     pub(crate) fn displaces(&self) -> KeptId {
         KeptId { version: self.number - 1, key: self.draft.key }

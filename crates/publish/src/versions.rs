@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::draft::{Contents, Draft, Original, Part, Published, Terms, Writer};
 use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
-use crate::log::{Event, Log, Record};
+use crate::log::Log;
 use crate::removal::Origin;
 use crate::state::{Area, DraftId, KeptId, Version};
 use crate::storage::{Detail, each, unless_absent, unless_denied};
@@ -147,12 +147,12 @@ impl Log {
         self.bring_back(kept, false)
     }
 
-    /// The same. Nothing expires if it [`is_companion`](Draft::is_companion).
-    fn bring_back(&self, kept: &Listed, is_companion: bool) -> Result<Published, OutputError> {
+    /// The same. If it [`is_undo`](Draft::is_undo), nothing expires, and a companion stays one.
+    pub(crate) fn bring_back(&self, kept: &Listed, is_undo: bool) -> Result<Published, OutputError> {
         let version = kept.version.clone().unwrap_or_default();
         let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
         let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
-        draft.is_companion = is_companion;
+        draft.is_undo = is_undo;
         if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
             return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
         }
@@ -165,6 +165,7 @@ impl Log {
             about: version.about,
             is_provisional: version.is_provisional,
             mark: version.mark,
+            companion_of: version.companion_of.filter(|_| is_undo),
             ..Contents::default()
         };
         let publish = |contents: Contents| {
@@ -213,8 +214,10 @@ impl Log {
 
     fn copy(&self, map: &Place, found: Files, draft: &Draft, mut contents: Contents) -> Result<Contents, OutputError> {
         let failed = |cause| self.failed(cause);
-        let missing =
-            |file: &Place| io::Error::other(format!("{file} is a link, or is gone; copy that version back by hand"));
+        let missing = |file: &Place| {
+            let why = format!("{file} is a link, or is gone; copy that version back by hand");
+            io::Error::new(io::ErrorKind::Unsupported, why)
+        };
         let read = |file: &Place| self.storage.read(file)?.ok_or_else(|| missing(file));
         let mut large = Vec::new();
         draft.make_room_for(&if found.contains_key("") { Part::File } else { Part::Inner(String::new()) })?;
@@ -254,20 +257,5 @@ impl Log {
         copied.into_iter().collect::<Result<(), _>>()?;
         contents.parts = large.into_iter().map(|(part, ..)| part).collect();
         Ok(contents)
-    }
-}
-
-impl Draft {
-    /// Brings back the version that its own has replaced, if that `is_wanted` and no other writer has come since.
-    pub fn undo(&self, is_wanted: impl Fn(&Version) -> bool) -> Result<(), OutputError> {
-        let failed = |cause| self.log.failed(cause);
-        let (own, mut has_company) = (self.ticket().draft, false);
-        let look = |record: &Record| has_company |= matches!(record.event, Event::Claim { .. });
-        let tail = self.log.follow(own.claim.number + 1, look).map_err(failed)?.unwrap_or_default();
-        let log = Log { tail: tail.into(), ..self.log.clone() };
-        let is_last = !has_company && !log.tail.is_pending && log.current().is_some_and(|it| it.draft == own);
-        let Some(previous) = log.tail.previous.as_ref().filter(|it| is_last && is_wanted(it)) else { return Ok(()) };
-        let kept = log.versions().map_err(failed)?.into_iter().find(|it| it.version.as_ref() == Some(previous));
-        kept.map_or(Ok(()), |kept| log.bring_back(&kept, true).map(drop))
     }
 }

@@ -133,9 +133,13 @@ impl Destination {
         Ok(is_published.then(|| self.paths().map(|path| path.display().to_string()).collect::<Vec<_>>().join(" and ")))
     }
 
-    /// Makes sure that no process commits under these claims from now on, and removes what they have left.
+    /// Makes sure that no process commits under these claims from now on, and removes what they have left. Unless OUT has
+    /// been committed, the other files are undone.
     pub fn withdraw(&self, claims: &Claims) -> Result<Standing, OutputError> {
-        self.for_each_claim(claims, seamline_publish::Draft::withdraw)
+        let standing = self.for_each_claim(claims, seamline_publish::Draft::withdraw)?;
+        let versions = self.resumed(claims, &Writer::default())?;
+        versions[1..].iter().try_for_each(|companion| companion.undo_without(&versions[0]))?;
+        Ok(standing)
     }
 
     /// Gives the standing that is furthest from being published. OUT is committed last, so it comes first here.

@@ -164,6 +164,9 @@ impl Call {
                 for path in to.paths() {
                     is_published &= Log::unread(path)?.withdraw_claims_of(&job.to_string())?;
                 }
+                for path in to.paths().skip(1) {
+                    Log::unread(path)?.undo_orphans(&Log::unread(&to.path)?, None)?;
+                }
                 json!(is_published.then(|| to.path.display().to_string()))
             }
             Call::Sweep(to, claims) => json!(match to.standing(&claims)? {

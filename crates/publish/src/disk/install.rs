@@ -82,6 +82,9 @@ impl Installer<'_> {
             Some(new) => Some(new),
             // Another process of the same job may have staged it again.
             None if self.may_be_in_place(plan)? && self.is_the_version(self.out)? => None,
+            None if self.version.undoes.is_some() && plan.steps.iter().all(|step| step.parts.is_empty()) => {
+                self.vacate(plan).map(|()| None)?
+            }
             None => self.take_staged(plan)?,
         };
         if let Some(new) = &new {
@@ -174,6 +177,15 @@ impl Installer<'_> {
         let new = self.entry(PASSING, "");
         self.disk.rename(&self.staged, &new)?;
         Ok(Some(new))
+    }
+
+    /// Keeps the map at OUT for a version that has no files.
+    fn vacate(&self, plan: &Plan) -> io::Result<()> {
+        if self.may_be_in_place(plan)? || self.disk.look(self.out)?.is_none() {
+            return Ok(());
+        }
+        self.remove_old_sidecars()?;
+        self.displace("")
     }
 
     /// The old map may have been made private since the commit.

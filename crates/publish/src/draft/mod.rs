@@ -14,6 +14,7 @@ use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Files, Metadata};
+use crate::intent::Reference;
 use crate::layout::{SHARED, STAGED, suffixed};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
@@ -115,6 +116,9 @@ pub struct Contents {
     pub whole: Option<File>,
     /// As in [`Version`].
     pub about: serde_json::Value,
+    /// The map that its run commits after it. It is undone if that never comes.
+    #[serde(default)]
+    pub companion_of: Option<Reference>,
 }
 
 /// A kept version that is being brought back.
@@ -154,6 +158,8 @@ pub struct Draft {
     pub terms: Terms,
     /// Whether its run has another output to commit after it, and only then [completes](Draft::complete) it.
     pub is_companion: bool,
+    /// Whether it undoes a [companion](crate::companion).
+    pub(crate) is_undo: bool,
     claim: Claim,
     /// The folder of the draft in which [`Part::File`] waits.
     pub(crate) source: String,
@@ -174,6 +180,7 @@ impl Draft {
             log,
             terms,
             is_companion: false,
+            is_undo: false,
             claim: Claim::default(),
             source,
             has_begun: Arc::default(),
@@ -303,7 +310,11 @@ impl Draft {
 
     /// Who it is to the version of its own claim.
     fn installer(&self) -> Installer {
-        if self.claim.is_from_an_intent || self.is_companion { Installer::Another } else { Installer::ItsWriter }
+        if self.claim.is_from_an_intent || self.is_companion || self.is_undo {
+            Installer::Another
+        } else {
+            Installer::ItsWriter
+        }
     }
 
     fn author(&self) -> Author {
@@ -530,7 +541,7 @@ impl Draft {
             let state = self
                 .log
                 .install(committed, Some(&plan), self.installer())
-                .map_err(|cause| self.log.uninstalled(cause))?;
+                .map_err(|cause| if self.is_companion { failed(cause) } else { self.log.uninstalled(cause) })?;
             if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
                 self.log.collect(&state);
                 let is_set_aside = state.retained.iter().any(|(id, _)| *id == kept);
@@ -550,7 +561,7 @@ impl Draft {
         let failed = |cause| self.log.failed(cause);
         let has_lost_its_base = contents.parent.is_some_and(|parent| parent != state.version())
             || contents.shared.iter().any(|folder| !state.needs(folder.draft));
-        if has_lost_its_base {
+        if has_lost_its_base || (self.is_undo && state.has_open_placer()) {
             return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
         }
         if let Some(folder) = self.log.incomplete(&contents.shared).map_err(failed)? {
@@ -619,6 +630,8 @@ impl Draft {
             has_foreign_sidecar: original.is_some_and(|it| it.has_foreign_sidecar),
             is_provisional: contents.is_provisional,
             mark: contents.mark.clone(),
+            companion_of: contents.companion_of.clone(),
+            undoes: self.is_undo.then(|| state.last_claim()),
             ..Version::default()
         };
         Ok((version, plan.into()))
@@ -692,10 +705,15 @@ impl Draft {
         }
     }
 
+    /// Whether this process has tried to append its commit.
+    pub fn may_be_committed(&self) -> bool {
+        self.may_be_committed.load(SeqCst)
+    }
+
     /// Removes what a writer has left that shares its claim with no other. If that fails, the next commit does it.
     pub fn abandon(&self) {
         // A full disk takes no record.
-        if self.has_begun.load(SeqCst) && self.give_up().is_err() && !self.may_be_committed.load(SeqCst) {
+        if self.has_begun.load(SeqCst) && self.give_up().is_err() && !self.may_be_committed() {
             self.discard(&self.log.tail);
         }
     }
@@ -727,8 +745,7 @@ impl Log {
     pub fn withdraw_claims_of(&self, job: &str) -> Result<bool, OutputError> {
         let failed = |cause| self.failed(cause);
         let is_the_jobs = |author: &Author| author.job.as_deref() == Some(job);
-        let last_committed = |state: &State| state.current.as_ref().map_or(0, |it| it.draft.claim.number);
-        let first = last_committed(&self.reread().map_err(failed)?.tail).max(1);
+        let first = self.reread().map_err(failed)?.tail.last_claim().max(1);
         loop {
             let mut claims = Vec::new();
             let tail = self.follow(first, |record| {
@@ -737,7 +754,7 @@ impl Log {
                 }
             });
             let state = tail.map_err(failed)?.unwrap_or_default();
-            claims.retain(|claim| claim.number > last_committed(&state));
+            claims.retain(|claim| claim.number > state.last_claim());
             if let Some(&open) = claims.iter().find(|claim| !state.withdrawn.contains(&claim.number)) {
                 drop(self.append(Event::Withdrawal, state.without(open)).map_err(failed)?);
                 continue;

@@ -56,7 +56,8 @@ impl Objects {
         let written = BTreeSet::from_iter(parts.parts.keys().map(|part| zarr::name_at_out(part, &parts.renamed)));
         let in_gaps = zarr::read_among(replaced.keys().filter(|suffix| !written.contains(*suffix)), &metadata);
         if !in_gaps.is_empty() && !self.conditions()?.on_deletions {
-            return Err(io::Error::other(
+            return Err(io::Error::new(
+                io::ErrorKind::Unsupported,
                 "this store cannot safely delete the chunks that the version lacks; remove the map first",
             ));
         }

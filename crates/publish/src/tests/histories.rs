@@ -89,9 +89,9 @@ impl History {
         self.publish(&draft, answer).or_else(|_| self.publish(&draft, answer))
     }
 
-    fn restore(&self, process: &Process) -> Option<()> {
+    fn restore(&self, process: &Process, is_undo: bool) -> Option<()> {
         let log = self.site.log_for(Some(process)).reread().ok()?.finish_install().ok()?;
-        log.restore(log.versions().ok()?.iter().find(|it| it.kept == Kept::Previous)?).ok().map(drop)
+        log.bring_back(log.versions().ok()?.iter().find(|it| it.kept == Kept::Previous)?, is_undo).ok().map(drop)
     }
 
     fn write_by_hand(&self, random: &mut Rng, may_add_a_mask: bool) {
@@ -177,7 +177,7 @@ impl History {
 }
 
 /// Gives the numbers of processes, of those that were killed, of commits, and of the user's files.
-fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
+fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
     let mut random = Rng::with_seed(seed);
     let name = random.choice(NAMES).unwrap();
     let habits = Habits {
@@ -221,9 +221,10 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
     let check = || {
         let killed = world.run(roles.len(), 2 * u64::from(length), |number, process| {
             let outcome = match roles[number] {
+                (0..3, _) if has_undos => return history.restore(process, true).unwrap_or_default(),
                 (0..6, answer) => history.command(process, answer),
                 (role @ 6..11, answer) => history.node(process, answer, role == 10),
-                _ => return history.restore(process).unwrap_or_default(),
+                _ => return history.restore(process, false).unwrap_or_default(),
             };
             let is_cancelled = has_a_user || roles.iter().any(|&(role, _)| role == 10);
             match outcome {
@@ -248,11 +249,11 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
     })
 }
 
-fn run_many(is_in_a_store: bool) {
+fn run_many(is_in_a_store: bool, has_undos: bool) {
     let variable = |name| std::env::var(name).ok().map(|number| number.parse::<u64>().unwrap());
     let seeds =
         variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(400), |seed| seed..seed + 1);
-    let counts = each(4, seeds, |&seed| Ok(run(seed, is_in_a_store))).unwrap();
+    let counts = each(4, seeds, |&seed| Ok(run(seed, is_in_a_store, has_undos))).unwrap();
     let [processes, killed, commits, files] = [0, 1, 2, 3].map(|kind| counts.iter().map(|it| it[kind]).sum::<usize>());
     println!(
         "{} histories: {processes} processes, {killed} killed, {commits} commits, {files} files by hand",
@@ -262,10 +263,16 @@ fn run_many(is_in_a_store: bool) {
 
 #[test]
 fn on_a_disk_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(false);
+    run_many(false, false);
 }
 
 #[test]
 fn in_a_store_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(true);
+    run_many(true, false);
+}
+
+#[test]
+fn among_undos_out_is_always_a_whole_version_and_nothing_is_lost() {
+    run_many(false, true);
+    run_many(true, true);
 }

@@ -2,6 +2,7 @@
 //! processes before any call, on a disk and in a `bucket` in memory. `versions` has what needs no second writer.
 
 mod bucket;
+mod companions;
 mod histories;
 mod maps;
 mod rule;

@@ -11,7 +11,7 @@ use super::world::World;
 use crate::layout::suffixed;
 use crate::{AUXILIARY, Area, Contents, Kept, Part};
 
-fn sites(name: &str) -> [Site; 3] {
+pub fn sites(name: &str) -> [Site; 3] {
     let store = |has_random_tags| {
         Site::in_store(name, Server::new(Habits { has_random_tags, ..Habits::default() }, Rng::with_seed(0)))
     };

@@ -34,6 +34,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
+    super::check_is_no_url(&arguments.output)?;
     let settings = Settings::from_iter(arguments.tile.map(|tile| ("tile".into(), tile.into())));
     let doing = format!("reading {} and writing {}", arguments.model, arguments.output.display());
     let _exporting = Reminder::on_terminal(doing);

@@ -146,3 +146,11 @@ impl FromStr for Age {
 fn threads_or_all(threads: Option<NonZero<usize>>) -> usize {
     threads.map_or_else(seamline_node::default_threads, NonZero::get)
 }
+
+/// Refuses a URL for a folder that is to be made, which would become a local one called `s3:`.
+fn check_is_no_url(folder: &std::path::Path) -> Result<(), Failure> {
+    if seamline_job::is_url(folder) {
+        return Err(Failure::BadInput(format!("{} is a URL; name a folder on a disk", folder.display())));
+    }
+    Ok(())
+}

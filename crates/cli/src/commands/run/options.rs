@@ -265,6 +265,7 @@ impl JobOptions {
             ("upload", on.upload),
             ("key", on.key.is_some()),
         ];
+        resources.state.as_deref().map_or(Ok(()), crate::commands::check_is_no_url)?;
         let needs_this_process = [("disk", resources.disk.is_some()), ("state", resources.state.is_some())];
         let needs_the_client = [("certificate", files.certificate.is_some()), ("validate", files.validate.is_some())];
         let refuse_any = |options: &[(&str, bool)], why: &str| match options.iter().find(|(_, is_given)| *is_given) {

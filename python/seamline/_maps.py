@@ -96,7 +96,4 @@ def new_layer(
             shutil.copyfileobj(file, result)
         if not overwrite and os.path.lexists(path):
             raise taken
-        # The journal of a file that is open elsewhere would be applied to the new one.
-        if any(path.with_name(path.name + ending).exists() for ending in ("-wal", "-journal")):
-            raise BadInput(f"{output} is open in another program; close it there, or name another file")
         result.publish()

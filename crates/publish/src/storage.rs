@@ -106,6 +106,8 @@ pub(crate) enum Obstacle {
     /// This sidecar is another user's in a sticky folder, or lies in one that may not be changed.
     Immovable(Place),
     NameTooLong,
+    /// This journal of a GeoPackage would be applied to the new file, and the kept one would lack its edits.
+    Journal(Place),
     IgnoresConditions,
     /// A sidecar or an array would have to go, and a deletion that came late could hit that of a later map.
     CannotDelete,

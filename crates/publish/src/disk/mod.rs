@@ -393,6 +393,11 @@ impl Storage for Disk {
     fn obstacles(&self, _: &Files, metadata: &Metadata) -> io::Result<Vec<Obstacle>> {
         let Layout { out, link } = &self.layout;
         let mut found = Vec::from_iter(permissions::is_protected(path_of(out))?.then_some(Obstacle::Protected));
+        if out.file_name().to_ascii_lowercase().ends_with(".gpkg") {
+            for journal in ["-wal", "-journal"].map(|suffix| suffixed(out, suffix)) {
+                found.extend(self.look(&journal)?.map(|_| Obstacle::Journal(journal)));
+            }
+        }
         for (map, suffix) in link.iter().chain([out]).flat_map(|map| SIDECARS.map(|suffix| (map, suffix))) {
             let sidecar = suffixed(map, suffix);
             match path_of(&sidecar).symlink_metadata() {

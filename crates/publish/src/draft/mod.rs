@@ -246,6 +246,12 @@ impl Draft {
                     let fix = "have its owner remove it, or name another output";
                     return Err(self.log.unusable(format_args!("{sidecar} may not be moved with the old map; {fix}")));
                 }
+                Obstacle::Journal(journal) => {
+                    let fix = "close it there, or after a crash open and close it";
+                    return Err(self
+                        .log
+                        .unusable(format_args!("it is open in another program, as {journal} shows; {fix}")));
+                }
                 Obstacle::NameTooLong => "its name leaves no room for that of its sidecar; name another output",
                 Obstacle::Protected => "it is protected against writing; name another output",
                 Obstacle::CannotDelete => {

@@ -155,3 +155,18 @@ def test_a_reader_that_outlasts_two_replacements_gets_no_labels_under_other_name
     shutil.rmtree(view), store.now().rename(view)
     with contextlib.suppress(OSError):
         assert np.array_equal(lazy.labels, nights[0].labels)
+
+
+@pytest.mark.parametrize("habit", [None, as_minio])
+def test_a_grid_that_differs_only_by_rounding_is_no_other_grid(store, tmp_path, habit):
+    def label(scale, *flags):
+        transform = rasters.TRANSFORM * rasters.Affine.scale(scale)
+        scores = rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 12, 600)[1], transform=transform)
+        return store.run("label", scores, *rasters.LOGITS, "-o", store.url(OUT), *flags)
+
+    bodies = []
+    store.bucket.meddle = lambda request: bodies.append(request.body) or (habit and habit(request))
+    for arguments in [1], [1 + 1e-12], [1, "--update"]:
+        jobs.output_of(label(*arguments))
+    assert not any(b"This map is being replaced" in body for body in bodies)
+    assert label(1 + 1e-4).returncode == 2

@@ -23,12 +23,13 @@ pub(crate) const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
 pub(crate) const TIME: std::ops::Range<usize> = 4..8;
 
 /// These say where a map lies. A coordinate's one chunk has only one name, so they must not change.
-const GRID: [(&str, &str); 4] = [
-    ("/.zgroup", "zarr_format"),
-    ("/spatial_ref/.zattrs", "GeoTransform"),
-    ("/x/.zarray", "shape"),
-    ("/y/.zarray", "shape"),
-];
+const GRID: [(&str, &str); 4] =
+    [("/.zgroup", "zarr_format"), TRANSFORM, ("/x/.zarray", "shape"), ("/y/.zarray", "shape")];
+
+const TRANSFORM: (&str, &str) = ("/spatial_ref/.zattrs", "GeoTransform");
+
+/// Two grids are one if no pixel is further off than this share of its side. `gdalbuildvrt` changes a size's last bits.
+const DRIFT_MAX: f64 = 0.01;
 
 /// It begins like JSON in order to be signed.
 const NOTICE: &str = "{This map is being replaced. If that lasts, run `seamline versions` on it.}\n";
@@ -74,7 +75,34 @@ fn json(metadata: &Metadata, suffix: &str) -> Option<Value> {
 
 /// Whether both are on one grid.
 pub(crate) fn is_alike(old: &Metadata, new: &Metadata) -> bool {
-    new.contains_key("/.zgroup") && GRID.iter().all(|&field| value(old, field) == value(new, field))
+    let is_near = || {
+        let ([before, after], pixel) = ([corners(old, new)?, corners(new, new)?], pixel_side(new)?);
+        Some(are_near(&before, &after, pixel))
+    };
+    let agree = |&field: &_| value(old, field) == value(new, field) || (field == TRANSFORM && is_near() == Some(true));
+    new.contains_key("/.zgroup") && GRID.iter().all(agree)
+}
+
+fn transform(metadata: &Metadata) -> Option<[f64; 6]> {
+    let text = value(metadata, TRANSFORM);
+    text.as_str()?.split_whitespace().map(|it| it.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+fn pixel_side(metadata: &Metadata) -> Option<f64> {
+    transform(metadata).map(|[_, a, b, _, d, e]| a.hypot(d).min(b.hypot(e)))
+}
+
+/// The coordinates that one version's transform gives the corners of a map.
+fn corners(version: &Metadata, map: &Metadata) -> Option<Vec<f64>> {
+    let shape = value(map, (map.keys().find(|it| is_map(map, it))?, "shape"));
+    let [height, width] = *serde_json::from_value::<Vec<f64>>(shape).ok()?.last_chunk()?;
+    let [x, a, b, y, d, e] = transform(version)?;
+    let place = |(row, column): (f64, f64)| [x + column * a + row * b, y + column * d + row * e];
+    Some([(0.0, 0.0), (0.0, width), (height, 0.0), (height, width)].map(place).concat())
+}
+
+fn are_near(before: &[f64], after: &[f64], pixel: f64) -> bool {
+    before.len() == after.len() && before.iter().zip(after).all(|(a, b)| (a - b).abs() <= DRIFT_MAX * pixel)
 }
 
 fn value(metadata: &Metadata, (suffix, key): (&str, &str)) -> Value {
@@ -109,9 +137,14 @@ pub(crate) fn notices(old: &Metadata, new: &Metadata) -> Metadata {
         let [before, after] = [old, new].map(|it| {
             let codec = value(it, (&array, "compressor"))["id"].clone();
             let content = it.get(*chunk).map(|it| values(it).unwrap_or_else(|| it.clone()));
-            (content, codec, ["dtype", "chunks"].map(|key| value(it, (&array, key))))
+            (content, (codec, ["dtype", "chunks"].map(|key| value(it, (&array, key)))))
         });
-        before == after
+        let is_near = || {
+            let floats = |it: &Bytes| Vec::from_iter(it.as_chunks().0.iter().map(|&it| f64::from_le_bytes(it)));
+            let pixel = pixel_side(new).filter(|_| value(new, (&array, "dtype")) == "<f8" && after.1.0 == "gzip")?;
+            Some(are_near(&floats(before.0.as_ref()?), &floats(after.0.as_ref()?), pixel))
+        };
+        before == after || (before.1 == after.1 && is_near() == Some(true))
     };
     let is_entry = |suffix: &&String| *suffix == CONSOLIDATED || is_map(new, suffix);
     let entries = old.keys().filter(is_entry).map(|suffix| (suffix.clone(), NOTICE.into()));
@@ -148,7 +181,7 @@ pub(crate) fn has_same_meaning(old: &Metadata, new: &Metadata, array: &str) -> b
     let attributes = array.replace("/.zarray", "/.zattrs");
     let of_array = ["shape", "chunks", "dtype", "fill_value", "order"].map(|key| (array, key));
     let of_classes = ["class_names", "class_values", "_CRS"].map(|key| (&*attributes, key));
-    of_array.into_iter().chain(of_classes).chain(GRID).all(|field| value(old, field) == value(new, field))
+    is_alike(old, new) && of_array.into_iter().chain(of_classes).all(|field| value(old, field) == value(new, field))
 }
 
 /// Consolidated metadata with one entry replaced. Python writes `NaN` and `Infinity` there, which JSON lacks.

@@ -49,7 +49,6 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - A power cut just after a voter's removal twice kept an automatic recovery from beginning.
 - A user whom only the missing machines know cannot be revoked.
 - With many clients polling lost results, the final refusal had not come after 65 s.
-- `object_store` panics if the error of a batch names a key that was not asked for.
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
 - Weights for one band named "water" accepted one named "building". A map of 20 unnamed classes is refused as a guide.
 - A large raster of percent with one stray byte above 100 passes for bytes.

@@ -1,5 +1,6 @@
 //! What lies between `object_store` and the [wire](crate::wire): conditions, renewed keys, and which answers are final.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -84,6 +85,17 @@ impl ErrorCode {
 fn is_a_listing(body: &[u8]) -> bool {
     let root = body.split(|&byte| byte == b'<').skip(1).find(|tag| !matches!(tag.first(), Some(b'?' | b'!')));
     root.is_some_and(|tag| tag.starts_with(b"List") || tag.starts_with(b"EnumerationResults"))
+}
+
+/// `object_store` panics if the answer to a batch of deletions has an error for a key that it has not asked for.
+fn blames_another_key(request: &[u8], answer: &[u8]) -> bool {
+    let keys = |body: &[u8], entry: &str| {
+        let document = roxmltree::Document::parse(str::from_utf8(body).ok()?.trim_start()).ok()?;
+        let fields = document.descendants().filter(|it| it.has_tag_name(entry)).flat_map(|it| it.children());
+        let keys = fields.filter(|it| it.has_tag_name("Key")).map(|it| it.text().unwrap_or_default().to_owned());
+        Some(BTreeSet::from_iter(keys))
+    };
+    keys(answer, "Error").zip(keys(request, "Object")).is_some_and(|(blamed, asked)| !blamed.is_subset(&asked))
 }
 
 /// `object_store` takes the answer to a write for a failure if it has one of these words, even in the object's name.
@@ -251,6 +263,7 @@ impl Connector {
         let has_body = request.method() != Method::HEAD;
         let asks_for_a_listing = |query: &str| query.split('&').any(|it| ["list-type=2", "comp=list"].contains(&it));
         let is_listing = request.uri().query().is_some_and(asks_for_a_listing);
+        let batch = request.body().as_bytes().filter(|_| request.uri().query() == Some("delete")).cloned();
         let answer = self.note_contact(self.send(request).await, began)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
         if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
@@ -272,6 +285,9 @@ impl Connector {
             head.extensions.insert(code);
         } else if is_listing && head.status.is_success() && !is_a_listing(&body) {
             head.status = TO_RETRY;
+        } else if batch.is_some_and(|batch| blames_another_key(&batch, &body)) {
+            let why = io::Error::other("the store has failed to delete an object that it was not asked to");
+            return Err(HttpError::new(HttpErrorKind::Unknown, why));
         } else if !is_read {
             body = with_harmless_names(body);
         }

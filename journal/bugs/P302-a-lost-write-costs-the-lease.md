@@ -6,6 +6,8 @@
 
 **The cause.** A write is repeated after 30 s of silence. The publisher's process is killed after 15 s, or after as long as it has worked. We cannot show that this is what happened in that run.
 
-**Open.** Two cures were weighed, and neither was built. A longer patience would make every hung store say so later than is promised. A shorter limit for writes would fail for good on servers that take long for a copy. It costs only time.
+**The fix.** In a node's publishing process, a write that has stood still for 8 s is sent again, and the first try goes on. The second counts only if it succeeds or its condition fails, since any other complaint may be about the first. Two other cures lost on paper. A longer patience would make every hung store say so later than is promised. A shorter limit for writes would fail for good on servers that take long for a copy.
+
+**The cost.** A slow store gets at most one more request from each such process in 8 s.
 
 **Test.** `test_one_lost_write_costs_the_publisher_no_lease`.

@@ -240,7 +240,6 @@ def test_no_stored_piece_is_written_again_when_a_node_dies(cluster, store, expec
     assert pieces and pieces <= {"0-7168.tif", "0.14", "0.15"}
 
 
-@pytest.mark.known_bug("P302")
 def test_one_lost_write_costs_the_publisher_no_lease(folders, store, monkeypatch):
     monkeypatch.delenv("SEAMLINE_STORE_TIMEOUT")
     cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={store.s3.url}")

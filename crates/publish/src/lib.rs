@@ -63,6 +63,7 @@ pub use intent::Reference;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
 pub use placing::Receipts;
+pub use seamline_store::hedge_writes;
 pub use state::{Area, Author, Folder, Position, Version};
 pub use versions::{Kept, Listed};
 

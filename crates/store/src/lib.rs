@@ -15,3 +15,4 @@ mod wire;
 
 pub use place::*;
 pub use threads::{side_by_side, together};
+pub use wire::hedge_writes;

@@ -2,14 +2,15 @@
 
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody};
+use reqwest::StatusCode;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::redirect::Policy;
 use seamline_io::access;
@@ -26,6 +27,23 @@ const REDIRECTS_MAX: usize = 5;
 
 /// A request's body is handed to the connection in such pieces, each of which shows that it moves.
 const PIECE_BYTES: usize = 16 << 10;
+
+/// A write that has stood still for so long may be [hedged](hedge_writes), and no two are within that time.
+const HEDGE_AFTER: Duration = Duration::from_secs(8);
+
+/// When this process has last hedged a write, or was told to.
+static LAST_HEDGE: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// From now on, a write that stands still is sent again beside its first try. It is for a process that is taken for hung
+/// before that try would be given up. A slow store loses nothing by it, and gets hardly more requests.
+pub fn hedge_writes() {
+    LAST_HEDGE.lock().unwrap().get_or_insert_with(Instant::now);
+}
+
+fn may_hedge() -> bool {
+    let mut last = LAST_HEDGE.lock().unwrap();
+    last.as_mut().filter(|last| last.elapsed() >= HEDGE_AFTER).map(|last| *last = Instant::now()).is_some()
+}
 
 tokio::task_local! {
     /// That of the work which waits for this task's requests. It beats whenever they move.
@@ -68,6 +86,23 @@ impl Wire {
     }
 
     pub async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (again, stood_still) = ((!request.method().is_safe()).then(|| request.clone()), Notify::new());
+        let hedge = async {
+            let again = again?;
+            stood_still.notified().await;
+            may_hedge().then_some(())?;
+            let answer = Box::pin(self.transfer(again, &Notify::new())).await.ok()?;
+            // Any other complaint may be about the first try, which is still under way.
+            (answer.status().is_success() || answer.status() == StatusCode::PRECONDITION_FAILED).then_some(answer)
+        };
+        tokio::select! {
+            biased;
+            answer = self.transfer(request, &stood_still) => answer,
+            Some(answer) = hedge => Ok(answer),
+        }
+    }
+
+    async fn transfer(&self, request: HttpRequest, stood_still: &Notify) -> Result<HttpResponse, HttpError> {
         let (mut head, body) = request.into_parts();
         let moved = Arc::new(Notify::new());
         let body = match body.content_length() {
@@ -82,11 +117,16 @@ impl Wire {
         let turn = if let Some(window) = &self.window { Some(window.turn(can_wait, beat).await) } else { None };
         let mut answer = pin!(self.client.execute(request));
         let answer = loop {
+            let silence = async {
+                sleep(HEDGE_AFTER).await;
+                stood_still.notify_one();
+                std::future::pending::<()>().await
+            };
             tokio::select! {
                 biased;
                 answer = &mut answer => break http::Response::from(answer.map_err(failure)?),
                 () = moved.notified() => beat(),
-                () = sleep(self.silence) => return Err(standstill()),
+                _ = timeout(self.silence, silence) => return Err(standstill()),
             }
         };
         turn.into_iter().for_each(|turn| turn.end(matches!(answer.status().as_u16(), 429 | 503)));

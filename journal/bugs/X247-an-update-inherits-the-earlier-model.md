@@ -17,4 +17,6 @@ Nothing warns. Also, with a legend that has codes, the update's `parent_digest` 
 
 **Fix.** The proof's index has that mark. Without it, every tile under weights or the filter is solved again, and the confidence is painted whole.
 
-**Test.** The finder's two cases, with the real old program. The project's own are in `test_earlier_maps_under_weights.py`, on stored maps. The `parent_digest` under a legend with codes is not mended.
+**Test.** The finder's two cases, with the real old program. The project's own are in `test_earlier_maps_under_weights.py`, on stored maps.
+
+**The parent's digest.** It was worked out anew, in today's way, and so was also wrong for a map of 0.4.0 with holes. The update of an earlier release's map now carries the digest that its proof has recorded. The test is `test_an_update_names_its_parent_by_the_digest_that_an_earlier_release_has_reported`. No stored map has codes, so that case was rerun with the old program.

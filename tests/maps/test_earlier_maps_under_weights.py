@@ -31,3 +31,12 @@ def test_an_update_leaves_no_confidence_that_counts_the_cost_of_change(commands)
     jobs.succeed(*label, "-o", "fresh.tif", "--confidence", "exact.tif")
     is_alike = rasters.read("parents/changed.tif") == rasters.read("fresh.tif")
     assert abs(rasters.read("parents/changed-sure.tif") - rasters.read("exact.tif"))[is_alike].max() < 0.0004
+
+
+def test_an_update_names_its_parent_by_the_digest_that_an_earlier_release_has_reported(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    earlier = corpus.unpack("0.4.0", "holes", tmp_path)
+    done = earlier["holes/map.tif"]["report"]
+    for _ in range(2):
+        parent, done = done, rasters.run(*earlier["command"].split(), "-o", "holes/map.tif", "--update")
+        assert done["update"]["parent_digest"] == parent["digest"]

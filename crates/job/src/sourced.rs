@@ -20,6 +20,8 @@ pub(crate) struct Sourced {
     pub is_read_as_float32: bool,
     /// That of the codes which the result has in the place of its labels, if they differ.
     pub codes_digest: Option<Digest>,
+    /// What an update reports as its parent's digest, if that is of an earlier release.
+    pub parent_digest: Option<String>,
     /// See [`About::findings`].
     pub findings: Map<String, Value>,
     /// The memory that reading the model takes on each thread.
@@ -96,6 +98,9 @@ impl Sourced {
                 }
             }
             event[CODES_DIGEST] = of_codes.to_string().into();
+        }
+        if let Some((value, digest)) = event.pointer_mut("/update/parent_digest").zip(self.parent_digest.as_deref()) {
+            *value = digest.into();
         }
         if self.is_read_as_float32 {
             event["read_as"] = "float32".into();

@@ -277,6 +277,7 @@ impl Spec {
             units,
             is_read_as_float32,
             codes_digest: Sourced::digest_of_codes(&about, &self.task),
+            parent_digest: update.and_then(|it| it.parent_digest.clone()),
             findings: about.findings(),
             reading_bytes,
             cache_bytes,

@@ -16,7 +16,7 @@ use seamline_raster::{Stamps, section_name, side_by_side, together};
 
 use crate::model::{InputLayer, Packed, Role};
 use crate::output::{INDEX, Index, PublishedLabels, RESULT, check_unedited, missing_digest};
-use crate::update::{Plan, TileSet, UPDATE};
+use crate::update::{PARENT_DIGEST, Plan, TileSet, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
 
 /// The heirs of about so many pixels make a batch, unless there would be too many batches.
@@ -69,7 +69,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     let parent = log.parent()?.ok_or_else(|| refusals::refusal(log, "Seamline has published no map there"))?;
     let index = Index::of(&parent)?.ok_or_else(|| refusals::no_proof(log))?;
     let unmerged = || refusals::refusal(log, "it was fetched before its small patches were merged");
-    let [digest, written_digest] = index.digests().ok_or_else(unmerged)?;
+    let [reported, written_digest] = index.digests().ok_or_else(unmerged)?;
     model.calibrate(index.map.calibration);
     let about = model.about();
     refusals::check_alike(log, &index, &Index::new(config, &about, index.section_side))?;
@@ -90,7 +90,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;
     }
 
-    let digest = digest.merge(missing_digest(&parent, &index, proof.total(&TileSet::default()), threads)?);
+    let digest = reported.merge(missing_digest(&parent, &index, proof.total(&TileSet::default()), threads)?);
 
     let layers = layers?;
     let all = || (0..tiling.tiles()).map(TileId);
@@ -133,6 +133,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     };
     let mut settings = settings.clone();
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
+    // The release that has brought this mark has also let the classes' codes count in a report's digest.
+    settings.extend((!index.keeps_masks).then(|| (PARENT_DIGEST.into(), reported.to_string().into())));
     Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated, has_same_inputs: suspects.is_empty() })
 }
 

@@ -18,6 +18,9 @@ pub(crate) use members::{Members, TileSet};
 /// The key of a request's settings that makes it an update.
 pub(crate) const UPDATE: &str = "update";
 
+/// That of [`Update::parent_digest`].
+pub(crate) const PARENT_DIGEST: &str = "parent_digest";
+
 const BATCHES_KEPT: usize = 4;
 
 /// With the model, all that decides an update's answer.
@@ -26,6 +29,9 @@ pub struct Update {
     /// As for any labeling.
     pub config: LabelConfig,
     pub(crate) plan: Packed<Plan>,
+    /// The digest that the parent has reported, if its release made digests in another way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) parent_digest: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+import rasterio
 
 import jobs
 import rasters
+import writers
 from outputs import Folder, Night
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -33,9 +35,7 @@ def test_an_update_is_repeated_only_while_its_own_files_are_in_place(identity, t
     assert disk.run(*update, *identity).returncode == 2
 
 
-@pytest.mark.parametrize(
-    "flags", [pytest.param(["--upload"], marks=pytest.mark.known_bug("X246")), pytest.param([], id="control")]
-)
+@pytest.mark.parametrize("flags", [["--upload"], pytest.param([], id="control")])
 def test_a_detached_update_of_an_upload_can_be_repeated(folders, tmp_path, flags):
     (root := tmp_path / "root").mkdir()
     on = "--cluster", folders().up("--nodes", 1, "--threads", 1, "--allow-write", root, roots=[]).folder, "--json"
@@ -46,3 +46,30 @@ def test_a_detached_update_of_an_upload_can_be_repeated(folders, tmp_path, flags
     job = jobs.events_of(jobs.succeed(*update))[-1]["job"]
     jobs.succeed("watch", job, *on)
     assert jobs.events_of(jobs.succeed(*update))[-1]["job"] == job
+    rasters.write(pins, np.ones((30, 30), np.uint8))
+    assert "another model" in writers.run(*update).stderr
+
+
+def updated(disk, night, name, tmp_path):
+    """Publishes a map and an update of it, and gives the update's command."""
+    command = *night.command, "--tile", 64, "-o", disk.url(name)
+    jobs.output_of(disk.run(*command))
+    pins = rasters.write(tmp_path / "pins.tif", np.uint8(night.labels[:9, :9] + 1) % 5)
+    jobs.output_of(disk.run(*(update := (*command, "--pins", pins, "--update", "--state", tmp_path / "state"))))
+    return update
+
+
+def test_an_update_can_be_repeated_after_a_viewer_has_added_statistics(tmp_path):
+    update = updated(disk := Folder(tmp_path), Night(tmp_path, 0), "map.vrt", tmp_path)
+    with rasterio.open(disk.url("map.vrt"), "r+") as raster:
+        raster.update_stats()
+    files = disk.files()
+    jobs.output_of(disk.run(*update))
+    assert b"STATISTICS" in files["map.vrt"] and disk.files() == files
+
+
+@pytest.mark.known_bug("X246")
+def test_a_fetch_adds_a_confidence_to_an_update(tmp_path):
+    update = updated(disk := Folder(tmp_path), Night(tmp_path, 0), "map.tif", tmp_path)
+    fetch = disk.run("fetch", *update[-2:], "-o", disk.url("map.tif"), "--confidence", disk.url("sure.tif"))
+    assert fetch.returncode == 0

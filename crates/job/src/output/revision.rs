@@ -44,7 +44,9 @@ impl Destination {
             let is_its_own =
                 |about: &Value| about[UPDATE] == name_of(update, report) && about["measure"] == json!(measure);
             match Log::read(&path)?.parent()?.filter(|it| is_its_own(&it.version.about)) {
-                Some(own) if own.is_as_written()? => found.push((own.log.place().to_string(), own.version.about)),
+                Some(own) if crate::planning::is_unedited(&own)? => {
+                    found.push((own.log.place().to_string(), own.version.about))
+                }
                 _ => return Ok(None),
             }
         }

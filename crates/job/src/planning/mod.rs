@@ -138,6 +138,16 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated, has_same_inputs: suspects.is_empty() })
 }
 
+/// Whether a version is as it was written, or has at least the labels of its proof.
+pub(crate) fn is_unedited(version: &Parent) -> Result<bool, OutputError> {
+    let Some(index) = Index::of(version)? else { return version.is_as_written() };
+    let check = |proof: Proof| check_unedited(version, &index, proof.total(&TileSet::default()), 1);
+    match Proof::open(version, &index).and_then(check) {
+        Err(OutputError::Unusable(_)) => Ok(false),
+        checked => checked.map(|()| true),
+    }
+}
+
 fn is_in_bytes(grid: &dyn Grid) -> Result<bool, InputError> {
     let mut planes = Planes::default();
     grid.planes(Rect { top: 0, left: 0, height: 1, width: 1 }, &mut planes)?;

@@ -67,6 +67,13 @@ fn senseless() -> InputError {
 }
 
 impl Update {
+    /// Makes the settings of another update of the same map those of this one.
+    pub fn in_place_of(&self, mut settings: crate::Settings) -> crate::Settings {
+        settings.insert(UPDATE.into(), serde_json::json!(self.plan));
+        settings.extend(self.parent_digest.clone().map(|digest| (PARENT_DIGEST.into(), digest.into())));
+        settings
+    }
+
     pub(crate) fn origin(&self) -> Origin {
         self.plan.origin
     }

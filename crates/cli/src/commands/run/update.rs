@@ -2,6 +2,7 @@
 
 use seamline_job::{Beginning, Model, Planned, Task, plan_update};
 use seamline_node::Client;
+use seamline_node::api::{BestView, Error, JobId};
 use serde_json::json;
 
 use super::{JobOptions, Outcome};
@@ -10,24 +11,39 @@ use crate::failure::Failure;
 use crate::frontend::Frontend;
 
 impl JobOptions {
+    /// The job of its key or its state folder, if that has a result.
+    pub(super) fn finished_job(&self, client: &Client) -> Result<Option<(JobId, BestView)>, Failure> {
+        let earlier = client.earlier_job(self.on.key.as_deref())?;
+        let finished = earlier.filter(|it| it.done.as_ref().is_some_and(|it| it["event"] == "done"));
+        let Some(job) = finished.and_then(|it| it.job.parse().ok()) else { return Ok(None) };
+        Ok(Some((job, client.best(job)?)))
+    }
+
     /// Reports the job of its key or its state folder again, if that is the update whose map is at OUT. To plan it anew
     /// would give another job, since that map would be the parent.
     pub(super) fn repeat_update(
         &self,
         client: &Client,
-        task: &Task,
+        (model, task): (&Model, &Task),
+        Planned { settings, has_same_inputs, .. }: &Planned,
         frontend: &mut impl Frontend,
     ) -> Result<Option<Outcome>, Failure> {
-        let to = self.files.destination().filter(|_| !self.dry_run);
-        let earlier = client
-            .earlier_job(self.on.key.as_deref())?
-            .filter(|it| it.done.as_ref().is_some_and(|it| it["event"] == "done"));
-        let Some((to, job)) = to.zip(earlier.and_then(|it| it.job.parse().ok())) else { return Ok(None) };
-        let best = client.best(job)?;
-        let is_alike = best.task.label_config() == task.label_config();
-        let Some((files, written)) = to.holds_update(&best.task, best.report_for_files())?.filter(|_| is_alike) else {
+        let Some(to) = self.files.destination().filter(|_| self.files.update && !self.dry_run) else { return Ok(None) };
+        let Some((job, best)) = self.finished_job(client)? else { return Ok(None) };
+        let Task::UpdateGrid(earlier) = &best.task else { return Ok(None) };
+        // A node that has published an upload could note nothing of its files, but the cluster knows them by a hash.
+        let is_known_to_the_cluster =
+            || match client.submit(&self.request(model, &earlier.in_place_of(settings.clone()))) {
+                Err(Error::Invalid(_) | Error::Unreadable(_) | Error::NotFound(_)) => Ok(false),
+                submitted => submitted.map(|it| it == job),
+            };
+        let in_place = to.holds_update(&best.task, best.report_for_files())?;
+        let Some((files, written)) = in_place.filter(|_| Some(earlier.config) == task.label_config()) else {
             return Ok(None);
         };
+        if !has_same_inputs && (self.on.cluster.is_none() || !is_known_to_the_cluster()?) {
+            return Ok(None);
+        }
         if self.files.certificate.is_some() {
             return Err(Failure::BadInput(
                 "this update has published its map already, and a repeat makes no certificate; leave out --certificate, \

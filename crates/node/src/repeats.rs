@@ -3,6 +3,7 @@
 
 use std::num::NonZeroU64;
 
+use seamline_job::Goal;
 use seamline_protocol::JobStatus;
 
 use crate::api::{Error, JobRequest, JobView};
@@ -29,6 +30,18 @@ impl Service {
         }
     }
 
+    /// The job of a request's key, if all that has changed is that it has replaced the weights which it started from.
+    async fn repeated_warm_start(&self, request: &JobRequest) -> Result<Option<JobStatus>, Error> {
+        if request.goal != Goal::Learn || request.output.is_none() {
+            return Ok(None);
+        }
+        let key = key_of(&self.user.claim(request.priority)?, request);
+        let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
+        let description = self.prepare(request.clone(), Intent::Check).await?.description;
+        let hashes: RequestHashes = serde_json::from_slice(&description).unwrap_or_default();
+        Ok(hashes.start_from_result_of(&job).then_some(job))
+    }
+
     /// See [`Service::submit_with_usual_lifetime`].
     pub async fn submit_unless_repeated(
         &self,
@@ -37,7 +50,10 @@ impl Service {
     ) -> Result<JobView, Error> {
         let status = match self.submit_with_usual_lifetime(request.clone(), usual).await {
             Ok(job) => return Ok(job),
-            Err(refusal) => self.repeated_job(&request, refusal).await?,
+            Err(refusal) => match self.repeated_job(&request, refusal).await {
+                Err(refusal @ Error::Invalid(_)) => self.repeated_warm_start(&request).await?.ok_or(refusal)?,
+                repeated => repeated?,
+            },
         };
         self.check_first_share(key_of(&status.claim, &request), &request.share).await?;
         self.conclude_submission(status, &request.share, request.forget_after_seconds).await

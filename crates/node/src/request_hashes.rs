@@ -1,9 +1,10 @@
 //! What tells whether two requests ask for the same job, however their models travel.
 
+use seamline_job::About;
 use seamline_protocol::JobStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Input, JobRequest};
+use crate::api::{Input, JobRequest, done};
 
 /// Hashes of what a request asks for. A job's are kept in its description, of which clients are not shown this part.
 #[derive(Default, Serialize, Deserialize)]
@@ -15,6 +16,9 @@ pub(crate) struct RequestHashes {
     files_hash: Option<String>,
     /// That of their content, if it has uploaded that.
     upload_hash: Option<String>,
+    /// See [`About::data_and_start`]. It is known once the model has been opened.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data_and_start: Option<(String, Option<String>)>,
 }
 
 pub(crate) fn hash_of(value: &impl Serialize) -> String {
@@ -29,7 +33,28 @@ impl RequestHashes {
             Input::Uploaded(upload) => (upload.described_as.clone(), Some(hash_of(&upload.nameless()))),
         };
         let task_hash = hash_of(&(&request.engine, request.goal, &request.config));
-        RequestHashes { task_hash, output_hash: request.output.as_ref().map(hash_of), files_hash, upload_hash }
+        RequestHashes {
+            task_hash,
+            output_hash: request.output.as_ref().map(hash_of),
+            files_hash,
+            upload_hash,
+            data_and_start: None,
+        }
+    }
+
+    /// The same with what only its opened model tells.
+    pub fn with_model(self, model: &About) -> RequestHashes {
+        RequestHashes { data_and_start: model.data_and_start(), ..self }
+    }
+
+    /// Whether the request is the job's own, but for starting from the weights which that has published since.
+    pub fn start_from_result_of(&self, job: &JobStatus) -> bool {
+        let first: RequestHashes = serde_json::from_slice(&job.description).unwrap_or_default();
+        let (Some((now, Some(start))), Some((then, _))) = (&self.data_and_start, &first.data_and_start) else {
+            return false;
+        };
+        (now, &self.task_hash, &self.output_hash) == (then, &first.task_hash, &first.output_hash)
+            && done(job).is_some_and(|done| done["weights_digest"] == **start)
     }
 
     /// Whether they tell anything of the model.

@@ -8,6 +8,7 @@ mod origin;
 mod packed;
 mod scenes;
 mod threads;
+mod warm_start;
 mod weighted;
 mod weights_file;
 mod window;

@@ -46,6 +46,13 @@ impl Beginning {
     }
 }
 
+impl Draft {
+    /// That of its command, if it has not been announced.
+    pub fn beginning(&mut self) -> Beginning {
+        Beginning(Ok(self.versions().map(|version| version.log.clone()).collect()))
+    }
+}
+
 impl Destination {
     /// Makes sure, before any work, that a command can write the result of this task here.
     pub fn draft(&self, Beginning(logs): Beginning, task: &Task, model: &About) -> Result<Draft, OutputError> {

@@ -206,7 +206,7 @@ pub(super) fn parse(report: &str) -> Value {
 }
 
 /// The controller's `done` event, with what only the runtime knows.
-pub(super) fn done(status: &JobStatus) -> Option<Value> {
+pub(crate) fn done(status: &JobStatus) -> Option<Value> {
     let JobState::Done(ending) = &status.state else { return None };
     let mut event = parse(ending);
     event["stats"]["seconds"] = json!(status.elapsed.as_micros() as f64 / 1e6);

@@ -40,6 +40,7 @@ pub struct Server {
     pub objects: BTreeMap<String, (Bytes, String)>,
     uploads: BTreeSet<String>,
     past: Vec<Request>,
+    late_copies: BTreeMap<String, Option<Process>>,
     random: Rng,
 }
 
@@ -48,7 +49,8 @@ pub struct Client(pub Arc<Mutex<Server>>, pub Option<Process>);
 
 impl Server {
     pub fn new(habits: Habits, random: Rng) -> Arc<Mutex<Server>> {
-        Arc::new(Server { habits, objects: BTreeMap::new(), uploads: BTreeSet::new(), past: Vec::new(), random }.into())
+        let (objects, uploads, past, late_copies) = Default::default();
+        Arc::new(Server { habits, objects, uploads, past, late_copies, random }.into())
     }
 
     pub fn store(&mut self, key: String, content: Bytes) -> String {
@@ -69,16 +71,21 @@ impl Server {
         }
     }
 
-    /// The kept objects that were copied again after they had been deleted.
-    pub fn late_copies(&self) -> Vec<String> {
-        let (mut deleted, mut late) = (BTreeSet::new(), Vec::new());
-        for Request(write, key, _) in self.past.iter().filter(|it| it.1.contains("/kept/")) {
-            match write {
-                Write::Delete => drop(deleted.insert(key)),
-                _ => late.extend(deleted.contains(key).then(|| key.clone())),
-            }
+    /// The kept objects that were copied again after they had been deleted, by a process that cannot remove them: it has lost
+    /// that very answer, or has been killed since.
+    pub fn ownerless_copies(&self) -> Vec<String> {
+        let is_ownerless = |owner: &Option<Process>| owner.as_ref().is_none_or(Process::is_killed);
+        self.late_copies.iter().filter(|it| is_ownerless(it.1)).map(|it| it.0.clone()).collect()
+    }
+
+    /// `owner` gets the answer.
+    fn serve_for(&mut self, owner: Option<Process>, request: Request) -> io::Result<Option<String>> {
+        let (key, answer) = (request.1.clone(), self.serve(request)?);
+        let was_deleted = || self.past.iter().any(|it| matches!(it.0, Write::Delete) && it.1 == key);
+        if answer.is_some() && key.contains("/kept/") && self.objects.contains_key(&key) && was_deleted() {
+            self.late_copies.insert(key, owner);
         }
-        late
+        Ok(answer)
     }
 
     fn serve(&mut self, Request(write, key, condition): Request) -> io::Result<Option<String>> {
@@ -118,11 +125,11 @@ impl Client {
         server.past.push(request.clone());
         match server.random.u8(..20) {
             _ if !server.habits.is_flaky || request.1.contains(".probes") => {}
-            0 => drop(server.serve(request.clone())),
+            0 => drop(server.serve_for(None, request.clone())),
             1 if matches!(request.0, Write::Copy(_)) => return Err(ErrorKind::Interrupted.into()),
             _ => {}
         }
-        server.serve(request)
+        server.serve_for(self.1.clone(), request)
     }
 }
 

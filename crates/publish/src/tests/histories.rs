@@ -236,10 +236,10 @@ fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
         });
         history.check_out();
         let commits = history.check_order();
-        if let (Medium::Store(server), true) = (&history.site.medium, killed > 0 || habits.is_flaky) {
+        if let Medium::Store(server) = &history.site.medium {
             // Only the installer that made such a copy, and got its answer, can tell it from somebody's edit.
             let mut server = server.lock().unwrap();
-            server.late_copies().iter().for_each(|key| drop(server.objects.remove(key)));
+            server.ownerless_copies().iter().for_each(|key| drop(server.objects.remove(key)));
         }
         history.check_aftermath(!(has_a_user || (is_in_a_store && has_late_requests)));
         [roles.len(), killed, commits, history.by_hand.lock().unwrap().len()]

@@ -18,7 +18,7 @@ Every install let the version before the last expire. But anybody may finish an 
 | The proof for a deletion | Each file's tag | The version's one stamp. A Zarr whose deletion broke off would pass for edited |
 | Where that list is | In the one record | In the state, which every record repeats |
 
-[A second look had been tried before](a-log-beside-the-output.md#wrong-guesses), and was dropped because a late installer's copy then stayed. Such an installer now removes what it has copied itself. If it is killed first, or gets no answer, or only its request is late, the copy is listed as set aside. The first happened in 2 of 6,000 histories, 1402 and 4269, whose check of leftovers now excepts just those copies.
+[A second look had been tried before](a-log-beside-the-output.md#wrong-guesses), and was dropped because a late installer's copy then stayed. Such an installer now removes what it has copied itself. If it is killed first, or gets no answer, or only its request is late, the copy is listed as set aside. The first happened in 2 of 6,000 histories, 1402 and 4269, whose check of leftovers excepts just those copies. For a time it excused any late copy in a history with a kill or a flaky store, [which hid a bug](bugs/L402-late-copies-that-wait-for-each-other.md).
 
 ## What it costs
 

@@ -10,7 +10,6 @@ use std::io;
 use seamline_store::{Place, Tagged};
 
 use crate::files::{self, AUXILIARY, Files};
-use crate::layout::suffixed;
 use crate::log::{Event, Inventory, Log};
 use crate::state::{Area, DraftId, Folder, KeptId, State, Version};
 use crate::storage::{Detail, both, each};
@@ -123,8 +122,7 @@ impl Log {
     /// What is left to delete of an expired version, unless somebody has written there since.
     pub(crate) fn remains(&self, (id, record): (KeptId, u64)) -> io::Result<Option<Inventory>> {
         let (storage, map) = (&self.storage, self.layout.kept(id));
-        let listed = self.record(record)?.into_iter().flat_map(|it| it.expired).find(|it| it.id == id);
-        let Some(listed) = listed else { return Ok(None) };
+        let Some(listed) = self.listed_at((id, record))? else { return Ok(None) };
         let own_pieces = |(draft, listed): &&(DraftId, Files)| {
             let found = storage.files(&self.layout.folder(Area::Pieces, *draft), Detail::Tags)?;
             Ok(if_all_own(found, |path, file| !files::is_sidecar(path) && listed.get(path) == Some(file))
@@ -132,16 +130,31 @@ impl Log {
         };
         let pieces = || each(storage.width(), &listed.pieces, own_pieces);
         let (found, pieces) = both(storage.width(), || storage.map(&map, Detail::Tags), pieces)?;
-        // An installer that was late has made its copy again, of a later map.
-        let files = if_all_own(found, |suffix, file| {
-            listed.files.get(suffix) == Some(file)
-                || (!files::is_incidental(suffix) && storage.has_copied(&suffixed(&map, suffix), file))
-        });
+        let files = if_all_own(found, |suffix, file| listed.files.get(suffix) == Some(file));
         Ok(files.zip(Option::from_iter(pieces)).map(|(files, pieces)| Inventory { id, files, pieces }))
+    }
+
+    /// Removes what this process has copied into a kept version after that had expired. It cannot wait for
+    /// [the rest](Log::remains) to be ours: another late installer would be waiting for the same.
+    fn remove_late_copies(&self, expiry: (KeptId, u64)) -> io::Result<()> {
+        let (storage, map) = (&self.storage, self.layout.kept(expiry.0));
+        let own = storage.own_copies(&map);
+        let Some(listed) = (if own.is_empty() { None } else { self.listed_at(expiry)? }) else { return Ok(()) };
+        let is_late = |&(suffix, file): &(&String, &Tagged)| {
+            listed.files.get(suffix) != Some(file) && own.get(suffix) == Some(file)
+        };
+        let found = storage.map(&map, Detail::Sizes)?;
+        let late = Vec::from_iter(files::essential(&found).filter(is_late).map(|it| it.0.clone()));
+        if late.is_empty() { Ok(()) } else { storage.remove(&map, &late, &map.parent()) }
+    }
+
+    fn listed_at(&self, (id, record): (KeptId, u64)) -> io::Result<Option<Inventory>> {
+        Ok(self.record(record)?.into_iter().flat_map(|it| it.expired).find(|it| it.id == id))
     }
 
     fn remove_expired(&self, state: &State) -> io::Result<()> {
         let Log { storage, layout, .. } = self;
+        state.expiries.iter().try_for_each(|&expiry| self.remove_late_copies(expiry))?;
         let remains = each(storage.width(), &state.expiries, |&&expiry| Ok(self.remains(expiry).ok().flatten()))?;
         let unchanged = Vec::from_iter(remains.iter().flatten().map(|it| it.id));
         let remove = |Inventory { id, files, pieces }: &&Inventory| {

@@ -209,9 +209,9 @@ pub(crate) trait Storage: Send + Sync {
     /// that one of those has finished.
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>>;
 
-    /// Whether an install of this process has made this file, as a copy of one at OUT.
-    fn has_copied(&self, _kept: &Place, _file: &Tagged) -> bool {
-        false
+    /// The files that installs of this process have made for a kept map, as copies of those at OUT.
+    fn own_copies(&self, _kept: &Place) -> Files {
+        Files::new()
     }
 
     /// Itself, if the output is one whose chunks can be [placed](crate::placing).

@@ -443,8 +443,9 @@ impl Storage for Objects {
         install::Installer { objects: self, version, plan, is_pending, key: crate::random() as u32 }.run().map(Some)
     }
 
-    fn has_copied(&self, kept: &Place, file: &Tagged) -> bool {
-        self.copied.lock().unwrap().get(&kept.to_string()) == Some(file)
+    fn own_copies(&self, kept: &Place) -> Files {
+        let (kept, copied) = (kept.to_string(), self.copied.lock().unwrap());
+        copied.iter().filter_map(|(url, file)| Some((url.strip_prefix(&kept)?.to_owned(), file.clone()))).collect()
     }
 
     fn placing(&self) -> Option<&dyn Placing> {

@@ -276,3 +276,10 @@ fn among_undos_out_is_always_a_whole_version_and_nothing_is_lost() {
     run_many(false, true);
     run_many(true, true);
 }
+
+#[test]
+fn a_late_installer_removes_its_copies_though_others_lie_beside_them() {
+    for seed in [958, 8956] {
+        run(seed, true, false);
+    }
+}

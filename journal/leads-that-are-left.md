@@ -7,7 +7,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 - A restore puts `.msk` in place after the map, so a kill leaves the map without it until `versions` runs. The other order would show the old map with that mask, and no storage changes two names at once.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
-- `areas` of a `.png` without a legend counts no data as the class 255.
 - Under `never_beside` with `--tile 32`, an update stalled at 2.2% where a fresh run converged.
 - A pin on a class of float probability 0 gets a finite score.
 - Updates were not tried in object stores, on Ray, with large manifests, two at once, or under cuts of the network.
@@ -45,7 +44,6 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass, but may no longer take their old course.
 - `user confirm` goes by a count of recoveries, which [does not order two branches](bugs/X204-counts-of-recoveries-are-no-order.md).
 - The tests' rigs run `user confirm` whenever it is asked for, so they would not notice a needless suspension.
-- The generated histories of `publish` excuse any late copy after a kill, or on a flaky store.
 - A power cut just after a voter's removal twice kept an automatic recovery from beginning.
 - A user whom only the missing machines know cannot be revoked.
 - With many clients polling lost results, the final refusal had not come after 65 s.

@@ -49,7 +49,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W28 | A new confidence lies beside the old map | **Mended** for a killed writer, once `seamline versions` has run. **Open** if the map is refused or cancelled ([Q39](bugs/Q39-a-map-and-its-confidence.md)), no test yet |
 | W29 | Some stores make the user remove old sidecars | **No breach:** the command is refused before any work, so no map is shown with the wrong ones ([F36](bugs/F36-F37-late-deletions-of-sidecars.md)) |
 | W30 | Owner and permissions carry over only as far as the writer may give them | **No fix possible:** the kernel lets no ordinary user give a file away, and to write in place would show half a map |
-| W31 | GDAL cannot place a rotated Zarr, and a vertical CRS is dropped | **Open,** no test yet. [Both limits stand](../docs/outputs.md#maps) |
+| W31 | GDAL cannot place a rotated Zarr, and a vertical CRS is dropped | **Open,** with tests. [Both limits stand](bugs/W31-rotated-zarrs-and-heights.md) |
 | W32 | Requests to a store are repeated for only three minutes | **No breach** in the three minutes, which the promise itself names. The 20 tries and the 30 s for a write are **not yet examined** |
 | W33 | A file is known by size and time, with no sample of its bytes | **Not yet examined.** A related case on tmpfs is **mended:** `test_an_edit_through_a_memory_map_is_noticed` |
 | W34 | A file's holes stay holes in a VRT that overrules its nodata | **Mended:** [such a VRT is refused](bugs/W34-a-vrt-that-overrules-nodata.md) |

@@ -170,3 +170,18 @@ def test_a_grid_that_differs_only_by_rounding_is_no_other_grid(store, tmp_path, 
         jobs.output_of(label(*arguments))
     assert not any(b"This map is being replaced" in body for body in bodies)
     assert label(1 + 1e-4).returncode == 2
+
+
+def test_the_marker_of_a_folder_stops_no_restore(store, nights):
+    store.publish(OUT, *nights[:2])
+    [array] = [key for key in store.files() if "/kept/" in key and key.endswith("labels/.zarray")]
+    listing, marker = store.bucket.listing, array.removesuffix(".zarray")
+
+    def with_the_marker(query):
+        status, headers, body = listing(query)
+        return status, headers, body.replace(f"{marker}!".encode(), marker.encode())
+
+    store.write(f"{marker}!", b"")
+    store.bucket.listing = with_the_marker
+    jobs.output_of(store.restore(OUT, 1))
+    assert holds(store.now() / OUT, nights[0].labels)

@@ -221,9 +221,9 @@ impl Log {
         let read = |file: &Place| self.storage.read(file)?.ok_or_else(|| missing(file));
         let mut large = Vec::new();
         draft.make_room_for(&if found.contains_key("") { Part::File } else { Part::Inner(String::new()) })?;
-        for (suffix, file) in
-            found.into_iter().filter(|(suffix, file)| file.size > 0 || zarr::array_of(suffix).is_none())
-        {
+        // In a store, an empty object is the marker of a folder.
+        let may_be_empty = |suffix: &str| matches!(map, Place::Path(_)) && zarr::array_of(suffix).is_none();
+        for (suffix, file) in found.into_iter().filter(|(suffix, file)| file.size > 0 || may_be_empty(suffix)) {
             let source = suffixed(map, &suffix);
             if files::is_json(&suffix) || suffix == AUXILIARY || files::COORDINATES.contains(&&*suffix) {
                 contents.metadata.insert(suffix, read(&source).map_err(failed)?);

@@ -21,7 +21,7 @@ use super::{Disk, path_of};
 use crate::files::{self, AUXILIARY, SIDECARS};
 use crate::layout::{SHARED, number_in, suffixed};
 use crate::state::{Area, KeptId, Version};
-use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent};
+use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent, unless_denied};
 use crate::{nonce, random};
 
 /// An installer that has been taken over from tries again so often, after up to twice as long each time.
@@ -272,12 +272,23 @@ impl Installer<'_> {
         // Those beside a link may be on another file system, so they are copied.
         for (link, suffix) in self.disk.layout.link.iter().flat_map(|link| SIDECARS.map(|suffix| (link, suffix))) {
             let sidecar = suffixed(link, suffix);
-            if self.disk.look(&sidecar)?.is_some_and(|found| found.is_file()) {
-                self.keep(&self.copy(&sidecar)?, suffix)?;
-                fs::remove_file(&*self.disk.pin(&sidecar)?)?;
+            match self.disk.look(&sidecar)? {
+                Some(found) if found.is_file() => self.keep(&self.copy(&sidecar)?, suffix)?,
+                Some(found) if found.is_symlink() && self.leads_to_another_map(&sidecar, suffix)? => {}
+                _ => continue,
             }
+            fs::remove_file(&*self.disk.pin(&sidecar)?)?;
         }
         Ok(())
+    }
+
+    /// Whether a link leads to such a sidecar of another map, as it does once the link to OUT has been pointed elsewhere.
+    fn leads_to_another_map(&self, link: &Place, suffix: &str) -> io::Result<bool> {
+        let target = path_of(&link.parent()).join(fs::read_link(&*self.disk.pin(link)?)?);
+        let own = suffixed(self.out, suffix);
+        let folder = unless_denied(access::real(&target.with_file_name(".")))?;
+        let is_own = target.file_name() == path_of(&own).file_name() && folder.as_deref() == path_of(&own).parent();
+        Ok(!is_own && target.to_string_lossy().ends_with(suffix))
     }
 
     /// Whether the version has this sidecar, and it is in place.

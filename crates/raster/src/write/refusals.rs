@@ -23,7 +23,7 @@ const RELEASE_WITH_OWNERS: &str = "seamline 0.3.";
 const HEAD_BYTES: u64 = 64 << 10;
 
 /// The endings of a `.vrt`'s folder, and of the files beside a map that change how it is read.
-const COMPANIONS: [&str; 8] = [".vrt.pieces", ".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiffw", ".wld"];
+const COMPANIONS: [&str; 9] = [".vrt.pieces", ".aux", ".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiffw", ".wld"];
 
 /// The ground that a map covers. Its commit records that.
 #[derive(Serialize, Deserialize)]
@@ -108,7 +108,8 @@ impl MapDraft {
                 ))
             })?;
         }
-        self.draft.check(&self.output.metadata(&Provenance::new()), objection)
+        self.draft.check(&self.output.metadata(&Provenance::new()), objection)?;
+        if format == Format::Zarr { Ok(()) } else { check_no_pyramids(log) }
     }
 
     /// Refuses to replace a raster that we did not write, or a map by a part of itself, unless that is overruled.
@@ -175,6 +176,26 @@ pub fn check_plain_occupant(draft @ Draft { log, terms, .. }: &Draft, occupant: 
     };
     let is_ours = access::inspect_output(is_ours).map_err(|why| log.failed(std::io::Error::other(why)))?;
     if is_ours { Ok(()) } else { Err(foreign(log, terms.writer.rights)) }
+}
+
+/// Refuses a name for which Erdas's pyramids have been built. They go by its stem, so they are not ours to move either.
+fn check_no_pyramids(log: &Log) -> Result<(), OutputError> {
+    let of_map = |map: &Place| {
+        let name = map.file_name();
+        let stem = name.rsplit_once('.').map_or(&*name, |it| it.0);
+        [stem, &name].map(|start| (map.parent().join(&format!("{start}.aux")), name.clone()))
+    };
+    let files = Vec::from_iter(std::iter::once(log.place()).chain(log.link()).flat_map(of_map));
+    let look = |(file, map): &(Place, String)| {
+        let text = access::inspect_output(|| file.open_sidecar()?.map(|_| head(file)).transpose());
+        let text = text.map_err(|why| log.failed(std::io::Error::other(why)))?.unwrap_or_default();
+        if text.starts_with(b"EHFA_HEADER_TAG") && String::from_utf8_lossy(&text).contains(map) {
+            let why = format_args!("GDAL would show the old map's pyramids in {file}; remove that first");
+            return Err(log.unusable(why));
+        }
+        Ok(())
+    };
+    crate::side_by_side(&files, files.len(), look).map(drop)
 }
 
 fn foreign(log: &Log, rights: Rights) -> OutputError {

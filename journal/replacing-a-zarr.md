@@ -30,7 +30,15 @@ A reader that stays open has only the metadata, and asks for paths. To stop it f
 | The array's name | Users open `labels` |
 | Refusing | Only refusing every replacement would do, and the contract has `--update` write to OUT |
 
-None of these was built.
+We tried the codecs and the shapes on zarr and GDAL 3.10, with one version's metadata over another's chunks. Of seven codecs, both read five, and GDAL takes gzip and zlib for each other. That leaves four that stop each other's readers, and eight kinds with the separators. Chunks with one more row stop both readers too, and they are the only family without an end. But they would grow with each night, and an update could keep no chunk.
+
+So no full fix is possible. An old reader and a new one with the same `.zarray` make the same requests, and any bounded choice of those comes round.
+
+## An attempt that is not merged
+
+`patches/other-names-for-other-pixels.patch`, in this folder, has a disk change the names whenever the chunks differ, by size and then by hash. The same job then still leaves the same files. Its test passes: a reader of GDAL or xarray gets an error after one ordinary run, an update or a restore, where today it gets a mixture.
+
+But it moves the fault. A reader from before a change of classes is stopped today for as long as those stay. With the patch it gets pixels under the wrong names one night later. With two sets of names, no version can stop both that reader and last night's. Every replaced map also has twice the files. And two tests fail with it: `test_only_the_pieces_with_new_pins_are_written` reads the chunks by their dotted names, and `test_a_killed_writer_loses_no_zarr_where_names_cannot_be_exchanged` counts the renames of a run with the same map. We think that the patch stops the likelier case, but there was no time to give that fault test a checked successor.
 
 ## On a real server
 

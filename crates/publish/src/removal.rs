@@ -140,8 +140,9 @@ impl Log {
         let (storage, map) = (&self.storage, self.layout.kept(expiry.0));
         let own = storage.own_copies(&map);
         let Some(listed) = (if own.is_empty() { None } else { self.listed_at(expiry)? }) else { return Ok(()) };
+        // The size that it has noted is that of the object which it meant to copy.
         let is_late = |&(suffix, file): &(&String, &Tagged)| {
-            listed.files.get(suffix) != Some(file) && own.get(suffix) == Some(file)
+            listed.files.get(suffix) != Some(file) && own.get(suffix).is_some_and(|it| it.tag == file.tag)
         };
         let found = storage.map(&map, Detail::Sizes)?;
         let late = Vec::from_iter(files::essential(&found).filter(is_late).map(|it| it.0.clone()));

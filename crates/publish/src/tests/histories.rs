@@ -279,7 +279,7 @@ fn among_undos_out_is_always_a_whole_version_and_nothing_is_lost() {
 
 #[test]
 fn a_late_installer_removes_its_copies_though_others_lie_beside_them() {
-    for seed in [958, 8956] {
+    for seed in [958, 8956, 11644] {
         run(seed, true, false);
     }
 }

@@ -92,6 +92,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Rules as terms of the model](rules-as-terms.md) | How do an area of interest, a legend's rules and an earlier map enter a model without weakening its proof? |
 | [Scores without a survey, and pixels without data](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
 | [The time of a dry run](the-time-of-a-dry-run.md) | How a dry run predicts a job's time |
+| [Undoing a companion](undoing-a-companion.md) | How a confidence whose map never comes is taken back, by anybody, without stopping another writer |
 | [Vector files in and out](vector-files-in-and-out.md) | How do vector files reach an engine that reads only rasters, and how does a map become polygons and hectares? |
 | [What an xarray forgets](what-an-xarray-forgets.md) | Which mistakes in an xarray can be told from a sound input, and which cannot |
 | [What outside services do](what-outside-services-do.md) | How a long job outlasts throttling, expired keys and thin links, and what it takes to reach somebody else's etcd |

@@ -353,6 +353,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Learning took scenes in mixed units](L224-scenes-in-mixed-units.md)
 - [Maps with different codes had one digest](L225-one-digest-for-two-sets-of-codes.md)
 - [Weights took a network in which one class was replaced](L226-a-band-renamed-to-another-class.md)
+- [L401: An error for another key made the store's client panic](L401-a-batch-blames-another-key.md)
+- [L402: Late installers left their copies if another's lay beside them](L402-late-copies-that-wait-for-each-other.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
 - [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)
@@ -497,6 +499,14 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [P301: A deletion that failed within a batch was not repeated](P301-a-failure-within-a-batch.md)
 - [P302: One lost write costs the publisher its lease](P302-a-lost-write-costs-the-lease.md)
 - [P303: A notebook showed a later map as a result's picture](P303-the-picture-of-a-later-map.md)
+- [P402: `export` to a store wrote a local folder](P402-a-url-as-a-folder.md)
+- [P403: A failed write of burnt polygons dropped every pin](P403-a-failed-write-of-polygons.md)
+- [P404: A restore corrupted a GeoPackage that was open](P404-a-restore-of-an-open-geopackage.md)
+- [P405: A rebuilt VRT was another grid for a Zarr in a store](P405-a-rebuilt-vrt-is-another-grid.md)
+- [P406: A folder's marker stopped the restore of a Zarr](P406-a-folders-marker.md)
+- [P407: A link that was pointed elsewhere kept the old class names](P407-a-moved-link.md)
+- [P408: A new map was shown with the old one's Erdas pyramids](P408-erdas-pyramids.md)
+- [P409: A link to a map that was not there yet](P409-a-link-to-nothing.md)
 - [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
 - [Q14: small nodes refuse a small graph](Q14-a-small-graph-on-small-nodes.md)
@@ -669,6 +679,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
 - [W9: a result was refused as lost while its copies were only out of reach](W9-lost-or-only-out-of-reach.md)
+- [W31: GDAL cannot place a rotated Zarr, and a vertical CRS is dropped](W31-rotated-zarrs-and-heights.md)
 - [W34. A VRT that overruled a file's nodata value was misread](W34-a-vrt-that-overrules-nodata.md)
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
 - [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)

@@ -14,22 +14,11 @@ use serde::{Deserialize, Serialize};
 use crate::draft::{Contents, Draft, Terms};
 use crate::files;
 use crate::log::{Claim, Log, Standing};
-use crate::state::{DraftId, Position};
+use crate::state::{DraftId, Entry, Reference};
 use crate::storage::{Detail, unless_denied};
 
 /// A command has no more outputs before a map. Those of two commands could name each other.
 const EARLIER_OUTPUTS_MAX: usize = 2;
-
-/// A claim without its secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Entry {
-    draft: DraftId,
-    seen: Position,
-}
-
-/// Another output, and a claim in its log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Reference(String, Entry);
 
 #[derive(Serialize, Deserialize)]
 struct Intent<C> {

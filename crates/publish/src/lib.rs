@@ -59,12 +59,11 @@ mod zarr;
 pub use authorship::Authorship;
 pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
-pub use intent::Reference;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
 pub use placing::Receipts;
 pub use seamline_store::hedge_writes;
-pub use state::{Area, Author, Folder, Position, Version};
+pub use state::{Area, Author, Folder, Position, Reference, Version};
 pub use versions::{Kept, Listed};
 
 fn random() -> u64 {

@@ -5,8 +5,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::intent::Reference;
-
 /// A deletion is tried again until so many later installs have let versions expire.
 const EXPIRIES_MAX: usize = 4;
 
@@ -43,6 +41,17 @@ pub(crate) struct DraftId {
     /// A writer may start again with other content, under the same claim.
     pub start: u32,
 }
+
+/// A claim without its secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub draft: DraftId,
+    pub seen: Position,
+}
+
+/// Another output, and a claim in its log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reference(pub(crate) String, pub(crate) Entry);
 
 /// Where the parts lie that an install does not move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

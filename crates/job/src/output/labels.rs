@@ -13,7 +13,7 @@ use seamline_publish::Parent;
 use seamline_raster::{PublishedMap, Raster, rects, side_by_side};
 
 use super::Layer;
-use super::proof::{Index, pixels_with_data, tiles_of};
+use super::proof::{Index, pixels_with_data, section_heads, tiles_of};
 use crate::{About, Form, Task};
 
 pub(crate) enum PublishedLabels {
@@ -78,6 +78,16 @@ pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threa
          give corrections as --pins, and leave out --update once. What is there is then kept as a version",
         parent.log.place()
     ))))
+}
+
+/// Whether a version is as it was written, or has at least the labels of its proof.
+pub(super) fn is_unedited(version: &Parent) -> Result<bool, OutputError> {
+    let Some((index, heads)) = Index::of(version)?.zip(section_heads(version)?) else { return version.is_as_written() };
+    let total = heads.values().map(|head| head.1).fold(Total::default(), Total::merge);
+    match check_unedited(version, &index, total, 1) {
+        Err(OutputError::Unusable(_)) => Ok(false),
+        checked => checked.map(|()| true),
+    }
 }
 
 /// What must be added to a map's digest for that to cover its holes.

@@ -1,11 +1,12 @@
 //! The files in which a map keeps its proof, among the extras of its version: a *section* for the tiles that begin in each
 //! square of the map, and an *index* of what the map was made from.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_grid_labeling::{LabelConfig, ProofAssembler, SeamProver};
+use seamline_grid_labeling::{Fingerprint, LabelConfig, ProofAssembler, SeamProver, Section, Total};
 use seamline_io::OutputError;
 use seamline_model::report::{Digest, Status};
 use seamline_model::{Label, Rect, Shape, TileId, Tiling};
@@ -142,6 +143,17 @@ impl Index {
         let square = Rect { top: top - top % side as u64, left: left - left % side as u64, height: side, width: side };
         square.intersection(self.shape.rect()).expect("both hold the tile's corner")
     }
+}
+
+/// By the names of the sections.
+type Heads<'a> = BTreeMap<&'a str, (Fingerprint, Total)>;
+
+/// Those of a version, unless it has no whole proof.
+pub(crate) fn section_heads(version: &Parent) -> Result<Option<Heads<'_>>, OutputError> {
+    let names = Vec::from_iter(version.names(Area::Extras).filter(|&name| name != INDEX));
+    let heads = version.read_extras(&names, Section::HEAD_BYTES)?;
+    let heads = names.into_iter().zip(heads).map(|(name, bytes)| Some((name, Section::head(&bytes?)?)));
+    Ok(heads.collect::<Option<Heads>>().filter(|it| !it.is_empty()))
 }
 
 /// Writes some extras of a version.

@@ -12,7 +12,7 @@ use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, rects, section_n
 use serde_json::{Value, json};
 
 use super::confidence::{Confidence, Measure};
-use super::labels::{PublishedLabels, check_unedited};
+use super::labels::{PublishedLabels, check_unedited, is_unedited};
 use super::proof::{Index, pixels_with_data, tiles_of};
 use super::{Destination, Layer, Written, garbled};
 use crate::update::Update;
@@ -44,9 +44,7 @@ impl Destination {
             let is_its_own =
                 |about: &Value| about[UPDATE] == name_of(update, report) && about["measure"] == json!(measure);
             match Log::read(&path)?.parent()?.filter(|it| is_its_own(&it.version.about)) {
-                Some(own) if crate::planning::is_unedited(&own)? => {
-                    found.push((own.log.place().to_string(), own.version.about))
-                }
+                Some(own) if is_unedited(&own)? => found.push((own.log.place().to_string(), own.version.about)),
                 _ => return Ok(None),
             }
         }

@@ -11,11 +11,11 @@ use seamline_io::OutputError;
 use seamline_model::planes::Values;
 use seamline_model::report::Status;
 use seamline_model::{Grid, InputError, Planes, Rect, TileId, Tiling};
-use seamline_publish::{Area, Parent};
+use seamline_publish::Parent;
 use seamline_raster::{Stamps, section_name, side_by_side, together};
 
 use crate::model::{InputLayer, Packed, Role};
-use crate::output::{INDEX, Index, PublishedLabels, RESULT, check_unedited, missing_digest};
+use crate::output::{Index, PublishedLabels, RESULT, check_unedited, missing_digest, section_heads};
 use crate::update::{PARENT_DIGEST, Plan, TileSet, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
 
@@ -138,16 +138,6 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated, has_same_inputs: suspects.is_empty() })
 }
 
-/// Whether a version is as it was written, or has at least the labels of its proof.
-pub(crate) fn is_unedited(version: &Parent) -> Result<bool, OutputError> {
-    let Some(index) = Index::of(version)? else { return version.is_as_written() };
-    let check = |proof: Proof| check_unedited(version, &index, proof.total(&TileSet::default()), 1);
-    match Proof::open(version, &index).and_then(check) {
-        Err(OutputError::Unusable(_)) => Ok(false),
-        checked => checked.map(|()| true),
-    }
-}
-
 fn is_in_bytes(grid: &dyn Grid) -> Result<bool, InputError> {
     let mut planes = Planes::default();
     grid.planes(Rect { top: 0, left: 0, height: 1, width: 1 }, &mut planes)?;
@@ -186,13 +176,7 @@ fn suspects(tiling: Tiling, [top, left]: [u64; 2], [old, new]: [&[InputLayer]; 2
 
 impl<'a> Proof<'a> {
     fn open(parent: &'a Parent, index: &'a Index) -> Result<Proof<'a>, OutputError> {
-        let names = Vec::from_iter(parent.names(Area::Extras).filter(|&name| name != INDEX));
-        let heads = parent.read_extras(&names, Section::HEAD_BYTES)?;
-        let heads = names.into_iter().zip(heads).map(|(name, bytes)| Some((name, Section::head(&bytes?)?)));
-        let heads = heads
-            .collect::<Option<BTreeMap<_, _>>>()
-            .filter(|it| !it.is_empty())
-            .ok_or_else(|| refusals::no_proof(&parent.log))?;
+        let heads = section_heads(parent)?.ok_or_else(|| refusals::no_proof(&parent.log))?;
         Ok(Proof { parent, index, heads, read: BTreeSet::new(), tiles: BTreeMap::new() })
     }
 

@@ -14,12 +14,11 @@ use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Files, Metadata};
-use crate::intent::Reference;
 use crate::layout::{SHARED, STAGED, suffixed};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
 use crate::placing::Receipts;
-use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
+use crate::state::{Area, Author, DraftId, Folder, Position, Reference, State, Version};
 use crate::storage::{Detail, MANY, Obstacle, Placed, Plan, Staging, Step, both};
 use crate::upkeep::Installer;
 

@@ -1,0 +1,11 @@
+# O406: a recovery waited for a backup that had never existed
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A voter was lost in the restart that adds a store. `cluster recover` asked for the arbiter to be put back, and the cluster served nothing.
+
+**Cause.** An operator's recovery needed a backup whenever the node had a store.
+
+**A fix that is not merged.** It needs none if no survivor knows of a store, the store has no arbiter of this cluster's, and the survivors are known to be up to date. One of them must have served under this release, since earlier ones left no note of their store. Such a recovery waits for unreadable disks, as any without a store does.
+
+**Open.** There was no time to test it in full. The expected failure is in `test_flawed_recoveries.py`.

@@ -474,6 +474,12 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Nodes kept a token that a restored etcd never answered](O10-a-token-from-before-a-restore.md)
 - [A node led while etcd's keys were being restored](O11-a-leader-in-the-middle-of-a-restore.md)
 - [O12: single keys of etcd were deleted or put back, unnoticed](O12-single-keys-of-etcd.md)
+- [O401: nodes on empty disks counted as having every revocation](O401-empty-nodes-vouched-for-revocations.md)
+- [O402: a stale machine that returned late brought a revoked user](O402-a-late-machine-brought-a-revoked-user.md)
+- [O403: a recovery without the store led to the loss of its backup](O403-an-unread-backup-was-overwritten.md)
+- [O404: one machine from an abandoned recovery halted a working cluster](O404-a-returning-machine-halted-a-cluster.md)
+- [O406: a recovery waited for a backup that had never existed](O406-a-backup-that-never-existed.md)
+- [O407: a repeated recovery trusted logs that had imported nothing](O407-a-repeated-recovery-trusted-empty-logs.md)
 - [A HEAD without a length](P1-a-head-without-a-length.md)
 - [A restored correction was deleted](P2-a-restored-correction.md)
 - [A new Zarr in a store had the old one's mask](P3-a-stored-zarrs-mask.md)

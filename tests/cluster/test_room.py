@@ -104,9 +104,7 @@ def test_a_dry_run_that_lacks_memory_tells_the_same_disk():
     def dry_run(memory):
         outcome = jobs.run(
             "label",
-            "mosaic:32768x32768",
-            "--tile",
-            32,
+            "mosaic:200000x200000",
             "--threads",
             1,
             "--memory",
@@ -118,7 +116,7 @@ def test_a_dry_run_that_lacks_memory_tells_the_same_disk():
         )
         return jobs.events_of(outcome.stdout)[0]
 
-    short, ample = dry_run("256MiB"), dry_run("2GiB")
+    short, ample = dry_run("512MiB"), dry_run("16GiB")
     assert "memory" in short["refusal"] and not ample["refusal"]
     # What does not fit in memory is spilled.
     assert short["disk_needed_bytes"] < 2 * ample["disk_needed_bytes"]

@@ -34,7 +34,6 @@ def test_a_job_that_was_read_in_place_is_found_once_the_nodes_cannot_read_its_mo
     assert "another model" in submit(cluster, *model).stderr
 
 
-@pytest.mark.known_bug("C5", certain=False)
 def test_an_upload_finds_its_job_although_a_new_one_would_not_fit(up, tmp_path):
     cluster = up(4, "--memory", "512MiB", "--disk", "56MiB")
     model = rig.write_frustrated(tmp_path, 1000, seed=1), "--tile", 64, "--max-rounds", 2, "--upload"
@@ -43,3 +42,6 @@ def test_an_upload_finds_its_job_although_a_new_one_would_not_fit(up, tmp_path):
     cluster.kill("n4")
     rig.until(lambda: cluster.get("node")["nodes_up"] == 3, "n4 to be missed")
     assert jobs.output_of(submit(cluster, *model)) == job
+    assert jobs.run("label", *model, "--detach", "--cluster", cluster.folder).returncode == 3
+    (tmp_path / "other").mkdir()
+    assert "another model" in submit(cluster, rig.write_frustrated(tmp_path / "other", 1000, seed=2), *model[1:]).stderr

@@ -12,14 +12,18 @@ use crate::service::{Intent, Service};
 use crate::submission::key_of;
 
 impl Service {
+    /// The user's job with this request's key.
+    pub(crate) async fn job_for(&self, request: &JobRequest) -> Result<Option<JobStatus>, Error> {
+        self.job_with_key(key_of(&self.user.claim(request.priority)?, request)).await
+    }
+
     /// The job that a refused request only repeats, or else the refusal.
     async fn repeated_job(&self, request: &JobRequest, refusal: Error) -> Result<JobStatus, Error> {
         let hashes = RequestHashes::of(request);
         if !matches!(refusal, Error::Invalid(_) | Error::Unreadable(_)) || !hashes.know_model() {
             return Err(refusal);
         }
-        let job = self.job_with_key(key_of(&self.user.claim(request.priority)?, request)).await?;
-        job.filter(|job| hashes.are_met_by(job)).ok_or(refusal)
+        self.job_for(request).await?.filter(|job| hashes.are_met_by(job)).ok_or(refusal)
     }
 
     /// A repeat passes the check, so that its client uploads nothing.

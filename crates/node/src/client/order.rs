@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use seamline_job::{Model, Opened, Task, Upload, is_url};
+use seamline_protocol::BlobId;
 
 use super::{Client, Place};
 use crate::api::{Error, EstimateView, Input, JobId, JobRequest};
@@ -70,13 +71,22 @@ impl Client {
         let mut order = Order { client: self, request, transfer, manifest, unreadable };
         order.send_manifest()?;
         if is_sent_first {
-            order.send(|_| ())?;
+            order.send(Ok(()), |_| ())?;
         }
         if output.is_some() {
             order.request.output = output;
             self.check_writable(&order.request)?;
         }
         Ok(order)
+    }
+
+    /// Whether the user has a job with this request's key.
+    fn has_job_for(&self, request: &JobRequest) -> Result<bool, Error> {
+        if let Place::Alone(_, service) = &self.place {
+            return Ok(self.wait(service.job_for(request))?.is_some());
+        }
+        let me = self.me()?.name;
+        Ok(self.confirmed_jobs()?.iter().any(|job| job.user == me && job.description.key == request.key))
     }
 }
 
@@ -85,14 +95,28 @@ impl Transfer {
         (0..).zip(self.names.borrow().iter()).filter(|(_, names)| names.is_empty()).map(|(piece, _)| piece).collect()
     }
 
+    async fn encode(&self, piece: u32) -> Result<Vec<Bytes>, Error> {
+        let source = self.source.clone();
+        let blobs = tokio::task::spawn_blocking(move || source.0.encode(&source.1, piece));
+        Ok(blobs.await.expect("reading does not panic")?)
+    }
+
+    /// Works out the names that the nodes would give the unsent pieces.
+    async fn name_unsent(&self) -> Result<(), Error> {
+        let namings = stream::iter(self.unsent()).map(async |piece| {
+            let names = self.encode(piece).await?.iter().map(|blob| BlobId::of(blob).to_string()).collect();
+            self.names.borrow_mut()[piece as usize] = names;
+            Ok(())
+        });
+        namings.buffered(PIECES_IN_FLIGHT).try_collect().await
+    }
+
     /// Sends the pieces that the nodes lack, and meanwhile has them keep the others.
     async fn send(&self, place: &Place, mut progress: impl FnMut(f32)) -> Result<(), Error> {
         let (unsent, pieces) = (self.unsent(), self.source.0.pieces() as usize);
         let mut sent = pieces - unsent.len();
         let puts = stream::iter(unsent).map(async |piece| {
-            let source = self.source.clone();
-            let blobs = tokio::task::spawn_blocking(move || source.0.encode(&source.1, piece));
-            let blobs = blobs.await.expect("reading does not panic")?;
+            let blobs = self.encode(piece).await?;
             let names = stream::iter(blobs).then(|blob| place.put_blob(blob)).try_collect().await?;
             self.names.borrow_mut()[piece as usize] = names;
             Ok(())
@@ -158,14 +182,25 @@ impl Order<'_> {
 
     /// Gives the refusal that the job would get, if any.
     pub fn check_room(&self) -> Result<(), Error> {
+        self.unless_repeated(self.check_room_for_new_job())
+    }
+
+    fn check_room_for_new_job(&self) -> Result<(), Error> {
         self.estimate()?.refusal.map_or(Ok(()), |why| Err(Error::Refused(why)))
+    }
+
+    /// A lack of room does not concern a request whose key has a job already. Its submission will compare the two.
+    fn unless_repeated(&self, outcome: Result<(), Error>) -> Result<(), Error> {
+        match outcome {
+            Err(Error::Refused(_)) if self.client.has_job_for(&self.request)? => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Uploads and submits. `progress` is told which part of the model is safe, from 0 to 1.
     pub fn submit(mut self, mut progress: impl FnMut(f32)) -> Result<JobId, Error> {
         if self.transfer.as_ref().is_some_and(|transfer| !transfer.unsent().is_empty()) {
-            self.check_room()?;
-            self.send(&mut progress)?;
+            self.send(self.check_room_for_new_job(), &mut progress)?;
         }
         for _ in 0..RESENDS_MAX {
             match (self.client.submit(&self.request), &self.transfer) {
@@ -182,12 +217,15 @@ impl Order<'_> {
 
     fn send_manifest(&self) -> Result<(), Error> {
         let puts = stream::iter(self.manifest.clone()).map(|part| self.client.place.put_blob(part));
-        self.client.wait(puts.buffer_unordered(PARTS_IN_FLIGHT).map_ok(drop).try_collect())
+        self.unless_repeated(self.client.wait(puts.buffer_unordered(PARTS_IN_FLIGHT).map_ok(drop).try_collect()))
     }
 
-    fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {
-        if let (Some(transfer), Input::Uploaded(plan)) = (&self.transfer, &mut self.request.model) {
-            self.client.wait(transfer.send(&self.client.place, progress))?;
+    /// Sends the pieces if there is `room`, and names them in the request. A repeat needs only their names.
+    fn send(&mut self, room: Result<(), Error>, progress: impl FnMut(f32)) -> Result<(), Error> {
+        let Some(transfer) = &self.transfer else { return room };
+        self.unless_repeated(room.and_then(|()| self.client.wait(transfer.send(&self.client.place, progress))))?;
+        self.client.wait(transfer.name_unsent())?;
+        if let Input::Uploaded(plan) = &mut self.request.model {
             plan.place(transfer.names.borrow().clone());
         }
         Ok(())

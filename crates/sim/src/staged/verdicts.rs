@@ -86,30 +86,51 @@ fn a_changed_input_fails_its_job_though_one_node_is_too_small_to_try_it() -> Res
     world.run_until(|world| matches!(world.known[0].ending, Some(JobState::Failed(_))))
 }
 
-// known_bug("W9")
-#[test]
-#[should_panic(expected = "left: true")]
-fn a_result_is_not_called_lost_while_a_node_that_may_have_it_is_away() {
-    fetch_while_the_holder_is_away().unwrap();
-}
-
-fn fetch_while_the_holder_is_away() -> Result<(), Violation> {
-    let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+/// A world whose one result has one copy and cannot be made again, and the host that has it.
+fn world_with_an_unrepeatable_result() -> Result<(World, usize), Violation> {
+    let mut world = World::staged(config(1), 4, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
     world.run_until(|world| world.has_reached("a job is archived"))?;
-    let (id, truth) = (world.scenario.jobs[0].id(), &world.scenario.jobs[0].truth);
-    let request = Request::Outputs(id, truth.decision(truth.last_round()).unwrap().best_round, vec![TileId(0)]);
+    world.run_for(5)?;
+    let id = world.scenario.jobs[0].id();
     let holds_result = |host: &Host| host.process.as_ref().is_some_and(|it| it.node.holds_result(id, 0));
     let keeper = world.cluster.hosts.iter().position(holds_result).unwrap();
-    world.kill(keeper, FOR_GOOD)?;
     world.scenario.jobs[0].source.change();
-    for (wait, is_final) in [(5, false), (world.scenario.config.absence_kept.as_secs(), true)] {
-        world.run_for(wait)?;
-        for _ in 0..8 {
-            let fetch = Client { job: 0, request: request.clone(), role: Role::Visitor };
-            world.cluster.alarm(0, Alarm::Ask(Box::new(fetch)));
-            world.run_for(10)?;
-        }
-        assert_eq!(world.has_reached("a client is told that outputs are lost"), is_final);
+    Ok((world, keeper))
+}
+
+/// Whether one of some fetches gets the final refusal.
+fn is_called_lost(world: &mut World) -> Result<bool, Violation> {
+    let (id, truth) = (world.scenario.jobs[0].id(), &world.scenario.jobs[0].truth);
+    let request = Request::Outputs(id, truth.decision(truth.last_round()).unwrap().best_round, vec![TileId(0)]);
+    for _ in 0..8 {
+        let fetch = Client { job: 0, request: request.clone(), role: Role::Visitor };
+        world.cluster.alarm(0, Alarm::Ask(Box::new(fetch)));
+        world.run_for(10)?;
     }
+    Ok(world.has_reached("a client is told that outputs are lost"))
+}
+
+#[test]
+fn a_result_is_not_called_lost_while_a_node_that_may_have_it_is_away() -> Result<(), Violation> {
+    let (mut world, keeper) = world_with_an_unrepeatable_result()?;
+    world.kill(keeper, FOR_GOOD)?;
+    assert!(!is_called_lost(&mut world)?);
+    world.kill(world.leader(), 10 * SECOND)?;
+    assert!(!is_called_lost(&mut world)?, "under another leader");
+    (0..4).filter(|&host| host != keeper).try_for_each(|host| world.kill(host, SECOND).map(drop))?;
+    assert!(!is_called_lost(&mut world)?, "after a restart of all");
+    world.run_for(world.scenario.config.absence_kept.as_secs())?;
+    assert!(is_called_lost(&mut world)?);
+    Ok(())
+}
+
+#[test]
+fn a_result_is_called_lost_though_a_node_that_never_had_it_is_away() -> Result<(), Violation> {
+    let (mut world, keeper) = world_with_an_unrepeatable_result()?;
+    assert!(world.damage(Fault::Wipe, keeper, SECOND)?);
+    world.run_for(20)?;
+    let other = (0..4).find(|host| ![keeper, world.leader()].contains(host)).unwrap();
+    world.kill(other, FOR_GOOD)?;
+    assert!(is_called_lost(&mut world)?);
     Ok(())
 }

@@ -84,6 +84,10 @@ impl Copies {
         self.of(shard).iter().find(|copy| copy.place == place).map_or(0, |copy| copy.next)
     }
 
+    pub fn has_any_at(&self, place: Place) -> bool {
+        self.shown.get(&place).is_some_and(|shards| shards.iter().any(|&shard| self.reach_at(shard, place) > 0))
+    }
+
     /// The furthest that any copy is folded.
     pub fn most_folded(&self) -> Round {
         self.shards.iter().flat_map(|known| &known.copies).map(|copy| copy.folded).max().unwrap_or(0)

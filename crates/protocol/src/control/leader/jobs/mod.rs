@@ -288,6 +288,11 @@ impl Jobs {
         may_stay
     }
 
+    /// The jobs of which a node has shown logs.
+    pub fn with_logs_at(&self, place: Place) -> impl Iterator<Item = JobId> {
+        self.copies.iter().filter(move |(_, copies)| copies.has_any_at(place)).map(|(run, _)| run.job)
+    }
+
     /// What a node has shown counts no more.
     pub fn forget_copies_of(&mut self, place: Place) {
         for copies in self.copies.values_mut() {

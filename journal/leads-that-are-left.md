@@ -26,7 +26,7 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 ## The cluster
 
 - `fetch --state` may call a result lost when one read takes over 12 s.
-- The second fix of D7 has only a unit test. The check's seeds 233279, 317499 and 300872 were not run again.
+- The second fix of D7 has only a unit test.
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass at 34e2d569. Nobody has checked that they still take the course on which they failed.
 - If the input of a lost result is gone, a fetch is unavailable and never refused, even after an earlier final verdict. We left that: it says why, the program gives up after a minute, and the input may return.
 - A watcher that has waited long for its turn now gets at least 4 s to use it. No test has shown the old fault.
@@ -46,7 +46,10 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - The tests' rigs run `user confirm` whenever it is asked for, so they would not notice a needless suspension.
 - A power cut just after a voter's removal twice kept an automatic recovery from beginning.
 - A user whom only the missing machines know cannot be revoked.
-- With many clients polling lost results, the final refusal had not come after 65 s.
+- A client that asks for a lost result less often than every 16 s may never get the final refusal, since [each verdict lapses](bugs/K406-no-final-refusal-for-a-crowd.md).
+- A result counts as lost while its holders are up and cannot read their disks.
+- A replica whose log is rejected after its duty has ended does not take the duty up again (Q26). `Replica::discard_stateless_log` shows how it could. Nobody has staged it.
+- A job that failed on a changed input and has lost copies is never archived (Q27). That costs only room, until it is forgotten.
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
 - Weights for one band named "water" accepted one named "building". A map of 20 unnamed classes is refused as a guide.
 - A large raster of percent with one stray byte above 100 passes for bytes.

@@ -141,6 +141,44 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | d3445f00 | 427292 | 3, 4 workers, a store | `fleet`, `majority_goes_back`, `every_core_disk_loses_its_rounds`, `long_absence`, `troubled_store` | 397 | 7 | 300 | 18,792 | None |
 | d3445f00 | 97289 | 5, a store | `amnesia`, `majority_goes_back`, `quorum_gone_for_good`, `recovery_beside_a_quorum` | 517 | 4 | 354 | 25,686 | **Six checks, all around one merge** |
 
+## The runs at 5c4912d3
+
+These are the ten usual runs, four at a time, and three old seeds. They shared 32 cores with builds, at a load of 100 to 330. None showed a wrong bit or lost anything. The old seeds' lists of faults were rebuilt from the table above, so their timetables may differ from the first ones.
+
+| Seed | Run | Seconds | Faults | Jobs | Breaches |
+|---|---|---|---|---|---|
+| 81008 | `crashes` | 797 | 23 | 971 | None |
+| 81009 | `minorities` | 808 | 14 | 1,014 | None |
+| 81010 | `disks` | 159 | 5 | | The check itself crashed |
+| 81010 | `disks`, with the check mended | 842 | 20 | 1,345 | None |
+| 81011 | `storage` | 911 | 10 | 1,025 | **One publication stood still for 41 s** |
+| 81012 | `power` | 841 | 36 | 966 | None |
+| 81013 | `merges` | 975 | 6 | 1,102 | **Three silences of over a second** |
+| 81014 | `turnover` | 946 | 10 | 1,000 | **One result was out of reach for 80 s** |
+| 81015 | `workers` | 799 | 25 | 1,111 | None |
+| 81016 | `store` | 818 | 14 | 850 | Kept versions at three outputs |
+| 81017 | `fence` | 927 | 10 | 516 | Two jobs without a reason |
+| 233279 | `storage`, `turnover`, two power cuts | 878 | 12 | 1,254 | None |
+| 317499 | The three power cuts | 308 | 17 | 306 | None |
+| 300872 | The upgrade from 0.3.0, and two kinds of `storage` | 202 | 3 | 305 | None |
+| 81018 | `strains`, while they were being written | 458 | 5 | 523 | The disks were not filled, and no read failed |
+| 81019 | Two of `strains`, `poison`, `long_cut` | 420 | 5 | 824 | The disks were not filled |
+| 81020 | `mostly_full_disks`, on a later build with one account of room | 269 | 1 | 368 | Nine jobs waited for over 30 s |
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 81010 | The sample that pins a file met the poison, so the job was rightly refused | The check now submits it again, and arms the poison afterwards |
+| 81011 | The publisher lost the store, and gave way after 16 s. Its successor then waited 20 s more, probably for a piece that it had dealt to that node. The job gave its reason, and was published | **Open: promise 47,** by the check's 30 s |
+| 81013 | The two that were looked at were first lines, after 1.01 and 1.04 s | Not explained. The load was about 150 |
+| 81014 | A job of low priority and 64 shards was rewound after 20 s, and took 62 s to be made again while a node restarted every 8 s. Its first run had taken 21 s | **Open,** as a breach of time. The limit stays |
+| 81016 | In this seed two maps that do not converge keep following one that does. That one is then kept for good, as documented | The check was wrong, and now counts such versions from the record |
+| 81017 | The cluster recovered by itself, and the jobs went on a few seconds later. Only an operator's recovery restarted the check's clock | The check was wrong, as in seed 471316. It now takes a job's `recovered` event too |
+| 81020 | The one that was looked at was queued for room, and said so. 21 new jobs ended in the fault's last 20 s | This new fault now demands that new jobs end, and allows a queue |
+
+The group `strains` is new: 100 ms between the members of etcd, a small node that joins, disks that are 72% full of uploads, and disks that take writes and fail reads. Uploads cannot fill a small disk that far, so they come first, and the disks shrink afterwards.
+The checks of shares and revocations already excuse no node that is cut off. In seed 81009, 23 of their requests went to such nodes during `long_cut`.
+The simulator's seeds had unequal nodes, but no distant etcd. Those from 128,000,000,000 on have one.
+
 ## The checks of the fleet and the new solver
 
 These runs shared 32 cores with builds, at a load of 60 to 330. So a run had about a third of the usual jobs, and not every kind of fault was drawn. None was repeated. No run showed a wrong bit, or lost anything for good.
@@ -191,7 +229,7 @@ Somebody who wrote none of them has read each change since dbc47c72, up to d3445
 
 The two runs were side by side, and neither was repeated. No answer or map was wrong, and no round or end went back. Neither had power cuts alone, so `nothing_is_recomputed` was not checked.
 
-**Seed 233279 fails, and that is open.** After the faults, the check has 120 s to follow and fetch every job that is kept. Of 3,458 jobs it did not follow 1,736, and could not fetch 28 more.
+**Seed 233279 failed.** It has [since passed](#the-runs-at-5c4912d3). After the faults, the check has 120 s to follow and fetch every job that is kept. Of 3,458 jobs it did not follow 1,736, and could not fetch 28 more.
 
 - **Nothing shows a loss.** At the end all seven nodes listed all 3,458 as confirmed and ended, and none ever got 404 or 410. But the audit never got 380 of the results, so the record does not prove that they were kept.
 - **The time went into 931 fetches that had no answer in 6 s,** with every machine up. `constant_turnover` had twice taken every copy of some shards, and a result is made again only when it is asked for. All 375 that were made again in those minutes matched their digests. The slowest fetch that succeeded took 28 s, with its retries.

@@ -27,7 +27,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W6 | A recovery during an upgrade fails a finished job | **Mended:** [A120](bugs/A120-a-recovery-during-an-upgrade.md), [Q23](bugs/Q23-a-stranded-job-was-archived.md). The job pauses until a machine that saw its end is back |
 | W7 | An upgrade strands unfinished jobs, and old results give no confidence | **Open,** no test yet. [Such jobs still fail or pause](../docs/upgrading.md), though their saved rounds can be fetched |
 | W8 | A job fills the disks during an outage, and stays paused | **Mended** for its own copies: [A62](bugs/A62-a-pause-for-disk-that-outlasts-a-partition.md). **Open** for piled-up results and spare uploads: `results_are_spread_again_when_a_node_is_back`, `spare_copies_of_an_upload_go_when_nodes_are_back` |
-| W9 | A result is refused as lost while its copies are only out of reach | **Open,** since its fix caused a hang ([W9](bugs/W9-lost-or-only-out-of-reach.md)). The refusal does not last ([E1](bugs/E1-a-failed-attempt-was-final.md)), and an input with the same bytes is taken ([Q25](bugs/Q25-the-same-bytes-under-a-new-time.md)) |
+| W9 | A result is refused as lost while its copies are only out of reach | **Mended** for an absence of up to an hour ([W9](bugs/W9-lost-or-only-out-of-reach.md)). The refusal does not last ([E1](bugs/E1-a-failed-attempt-was-final.md)), and an input with the same bytes is taken ([Q25](bugs/Q25-the-same-bytes-under-a-new-time.md)) |
 | W10 | Nodes and `fsync` are trusted, and the input must stay | **No fix possible** for disks and input: a false `fsync` answers as a true one does, and nothing can be recomputed from bytes that are gone. **No breach** for lying nodes, which are not among the promised faults |
 | W11 | The README's "same answer" leaves out the weights | **No breach:** only the sentence is shorter. `test_learning_gives_the_same_bits_anywhere` covers them |
 | W12 | A strait converges in one tile, and stalls in several | **Mended** for that scene: [M12](bugs/M12-a-proof-that-tiles-cost.md). A bay that stalls at a far smaller gap is **open:** `test_a_bay_with_strong_edges_converges` |
@@ -78,7 +78,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W57 | Users can read others' maps, and learn of their jobs | **Mended** for maps: [Q34](bugs/Q34-anothers-map-as-an-input.md). **Open** for reasons: `test_the_reason_why_a_job_waits_names_nobody_elses` |
 | W58 | A recovery loses a confirmed share | **Mended:** `two_histories_keep_every_share_that_neither_has_withdrawn` |
 | W59 | A map's owner can be unknown | **No fix** for a map of 0.2.0 whose job is forgotten, since nothing ever recorded its owner. To refuse everybody would stop that owner's nightly job. [Any user may replace it](../docs/security.md#whose-files-a-job-may-replace), as in 0.2.0, and it is kept. A later map whose `.seamline` is removed is replaced for no user (`test_a_map_that_has_lost_its_log_goes_to_no_other_user`), but like a copy it can be anybody's input |
-| W60 | Fetches hung after much turnover | **Mended** for [those that queued behind lost results](work-follows-the-tiles.md#fetches-that-waited-for-nothing). The journal still has [the failing seed](the-promise-checks.md) as **open,** no test yet |
+| W60 | Fetches hung after much turnover | **Mended** for [those that queued behind lost results](work-follows-the-tiles.md#fetches-that-waited-for-nothing). [The failing seed](the-promise-checks.md#the-runs-at-5c4912d3) has since passed, with a third as many jobs |
 | W61 | An importer seemed to delete a result that it had not saved | **No breach:** the check was wrong, and the result had been saved ([A110](bugs/A110-a-result-with-the-round-of-another-run.md)) |
 | W62 | An etcd that lacks only rounds is believed at an upgrade | **Mended:** [Q24](bugs/Q24-an-etcd-that-lacked-only-rounds.md) |
 

@@ -6,10 +6,12 @@
 
 **Cause.** Only the nodes that were up counted.
 
-**Fix.** While any core node is down, the answer is 503, with the same reason. Nothing tells a dead machine from one that is cut off, so the refusal becomes final when the node is back without the result, or is dropped from the members after an hour.
+**A first fix was undone.** It gave 503 while any core node was down. Where machines keep coming and going the refusal then never came, as in the simulator's seed 16000000122.
 
-**Test.** `a_result_is_not_called_lost_while_a_node_that_may_have_it_is_away`, in the simulator.
+**Fix.** When the leader gives a node up, it notes the jobs of which that had copies. A refusal is final only if no absent core member may have the job. One that this leader has never heard may have any. No view outlasts a restart of all nodes, so etcd also keeps the number of core members, and a leader that knows fewer waits for the rest. A node counts as gone after an hour.
 
-**Cost.** For that hour, `fetch` of a result that is truly lost takes a minute to fail.
+**A wrong guess.** We expected that record to make the seed pass as it was. But there machines are scrapped without warning, and no node can tell that from an absence. So the simulator demanded the very refusal that this bug forbids. It now allows that hour, if a core machine is gone and an ended job's input has changed, and still demands the refusal after it.
 
-**Undone, and open again.** Where machines keep coming and going, some core node is always down, so the final refusal never came. The simulator's seed 16000000122 showed that. The early refusal is the lesser harm, since it does not last. A fix must remember which nodes held the result. The test is now expected to fail.
+**Tests.** The last two in `crates/sim/src/staged/verdicts.rs`.
+
+**Cost.** If a possible holder never returns, `fetch` takes a minute to fail, and a patient client waits for an hour. A change of leader starts the hour again. Meanwhile the job is tried again about once a minute, while somebody asks. The leader's record in etcd has one more number.

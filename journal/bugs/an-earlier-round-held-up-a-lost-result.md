@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open, as K301.** This cause was found on real processes. The seed itself still fails after the fix, so it has a second cause, which there was no time to find. `an_earlier_round_can_be_fetched_after_the_store_has_lost_an_object` replays it, and is expected to fail.
+This cause was found on real processes. The seed itself still failed, [through the simulator's own mistake](K301-a-slow-remaking-taken-for-a-hang.md).

@@ -183,8 +183,11 @@ class Distant(Relayed):
 
     delay = 0
 
+    def spares(self, port):
+        return (port - FIRST_PORT) % PORTS_PER_NODE
+
     async def relay(self, name, port, reader, writer):
-        if (port - FIRST_PORT) % PORTS_PER_NODE:
+        if self.spares(port):
             return await super().relay(name, port, reader, writer)
         with contextlib.closing(writer), contextlib.suppress(OSError):
             far_reader, far_writer = await asyncio.open_connection(self.inner, port)
@@ -206,6 +209,13 @@ class Distant(Relayed):
                 queue.put_nowait((time.monotonic() + self.delay, data))
         queue.put_nowait(None)
         await delivering
+
+
+class DistantVoters(Distant):
+    """Only the packets of etcd take that long."""
+
+    def spares(self, port):
+        return not super().spares(port)
 
 
 class Remote(Distant):

@@ -1,7 +1,5 @@
 """The same command with the same key finds its job, whichever nodes are up."""
 
-import pytest
-
 import jobs
 import rasters
 import rig
@@ -35,7 +33,7 @@ def test_a_job_that_was_read_in_place_is_found_once_the_nodes_cannot_read_its_mo
 
 
 def test_an_upload_finds_its_job_although_a_new_one_would_not_fit(up, tmp_path):
-    cluster = up(4, "--memory", "512MiB", "--disk", "56MiB")
+    cluster = up(4, "--memory", "512MiB", "--disk", "68MiB")
     model = rig.write_frustrated(tmp_path, 1000, seed=1), "--tile", 64, "--max-rounds", 2, "--upload"
     job = jobs.output_of(submit(cluster, *model))
     cluster.ask("watch", job.strip())

@@ -106,7 +106,7 @@ class Recorder:
         self.deadline = time.monotonic() + patience
         for prefix, ending in list(self.latest_out):
             self.publish(ending, may_cancel=False, prefix=prefix)
-            self.wire.write("leftovers", files=self.leftovers(self.latest_out[prefix, ending]))
+            self.wire.write("leftovers", out=self.latest_out[prefix, ending], files=self.leftovers(self.latest_out[prefix, ending]))
         self.wire.write("audit")
         list(self.pool.map(self.audit, set(self.jobs) - self.forgotten))
         for node in self.nodes:

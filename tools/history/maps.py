@@ -65,8 +65,8 @@ def leftovers(folder):
     return needless([str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file()])
 
 
-def needless(paths):
-    """Of the files in an output's folder, all but the maps, their logs and proofs, and one earlier version of each."""
+def needless(paths, set_aside=0):
+    """Of the files in an output's folder, all but the maps, their logs and proofs, one earlier version of each, and those `set_aside`."""
     name = rf"(?:{'|'.join(LAYERS)})\.\w+"
     found, versions = [], collections.defaultdict(set)
     for path in paths:
@@ -74,7 +74,7 @@ def needless(paths):
             versions[match[1]].add(match[0])
         elif not re.fullmatch(rf"{name}(\.aux\.xml|/(\w+/)?(\.z\w+|[\d./]+))?|\.seamline/({name}/log/\d+\.json|\.probes/\w+)", path):
             found.append(path)
-    return found + [each for top, folders in versions.items() if len(folders) > 1 + top.endswith((".pieces", "/extras")) for each in sorted(folders)]
+    return found + [each for top, folders in versions.items() if len(folders) > 1 + set_aside + top.endswith((".pieces", "/extras")) for each in sorted(folders)]
 
 
 def a_map_is_whole_and_the_latest(record, reference):
@@ -99,7 +99,18 @@ def a_map_is_whole_and_the_latest(record, reference):
 
 def publishing_leaves_no_pieces(record, _):
     """After the faults, once one more job has published to each OUT."""
-    yield from (("unpublished pieces are left", entry) for entry in record.of("leftovers") if entry["files"])
+    for entry in record.of("leftovers"):
+        if needless(entry["files"], versions_set_aside(record, entry.get("out"))):
+            yield "unpublished pieces are left", entry
+
+
+def versions_set_aside(record, out):
+    """A converged version is kept for good if two that did not converge follow it."""
+    jobs = {(entry["user"], entry["key"]): job for job, entry in record.admissions}
+    converged = {entry["job"]: entry["event"]["status"] == "converged" for entry in record.events("done")}
+    ordered = [jobs.get((order["user"], order["key"])) for order in record.of("publish") if order["out"] == out]
+    ends = [converged[job] for job in ordered if job in converged]
+    return sum(ends[at : at + 3] == [True, False, False] for at in range(len(ends)))
 
 
 def done_means_published(record, _):

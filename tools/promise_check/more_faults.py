@@ -2,7 +2,7 @@
 from history import faults
 from history.faults import Step, down, frozen, severed
 
-from . import bucket, fleet, turnover
+from . import bucket, fleet, strains, turnover
 
 # Longer than a job may wait without a reason.
 LONG = 42
@@ -271,14 +271,14 @@ MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_f
 # The same holds while storage fails for one or two machines only.
 STORAGE = (failing_input, hung_output_of_one, store_out_of_reach, missing_mount)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, *turnover.KINDS, *fleet.OF_WORKERS, *fleet.OF_THE_STORE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
+AFTER_A_CALM = (*MINORITY, *STORAGE, *strains.KINDS, *turnover.KINDS, *fleet.OF_WORKERS, *fleet.OF_THE_STORE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output, unreadable_files), "operators": (troubled_drain, needless_recovery)}
 GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
 GROUPS |= {"greed": (flood, full_room), "merges": (recovery_beside_a_quorum, troubled_merge, swapped_disks)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN, "turnover": turnover.KINDS}
-GROUPS |= {"workers": fleet.OF_WORKERS, "fleet": fleet.OF_BOTH_ROLES, "store": fleet.OF_THE_STORE}
+GROUPS |= {"workers": fleet.OF_WORKERS, "fleet": fleet.OF_BOTH_ROLES, "store": fleet.OF_THE_STORE, "strains": strains.KINDS}
 GROUPS["all"] = (*dict.fromkeys(kind for group in GROUPS.values() for kind in group), poison, faults.quorum_gone_for_good)
 KINDS = {kind.__name__: kind for kind in GROUPS["all"]}
 
@@ -313,4 +313,5 @@ USUAL_RUNS = {
     "workers": (3, "workers,fleet,power_cut_of_one,kill,freeze_just_over,partition,empty_disk", "--workers"),
     "store": (3, "workers,fleet,store,troubled_store,store_out_of_reach,long_absence,kill,empty_disk,old_disk", "--workers", "--store"),
     "fence": (5, "store,recovery_beside_a_quorum,old_and_empty,amnesia,quorum_gone_for_good,partition", "--store"),
+    "strains": (5, "strains,long_cut"),
 }

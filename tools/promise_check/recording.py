@@ -28,7 +28,7 @@ from history.record import ENDS, Record
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, fleet, greed, more_faults, placing, privacy, reviewers, stopped, strict, surveys, tap, upgrade
+from . import bucket, errands, fleet, greed, more_faults, placing, privacy, reviewers, stopped, strains, strict, surveys, tap, upgrade
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -299,6 +299,7 @@ class Saboteur:
         self.is_poisoned, self.is_hopeless, self.restarts = False, False, True
         self.greed = greed.Greed(clients)
         self.stopped = stopped.Stopped(clients, cluster)
+        self.strains = strains.Strains(clients, cluster, shared.read_faults)
 
     def do(self, deed, who, *what):
         began = self.wire.now()
@@ -311,6 +312,9 @@ class Saboteur:
             self.shared.harms = strict.storage_harms(Record([{"op": "start", "nodes": self.cluster.nodes}, *self.storage_deeds]))
         if deed in SharedFolders.DEEDS:
             getattr(self.shared, deed)(who)
+            outcomes = [None] * len(who)
+        elif deed in strains.Strains.DEEDS:
+            getattr(self.strains, deed)(who, *what)
             outcomes = [None] * len(who)
         elif deed in ("fill_etcd", "swap_disks", "recover_apart", "claim", *greed.Greed.DEEDS):
             getattr(self.greed if deed in greed.Greed.DEEDS else self, deed)(who)
@@ -433,7 +437,9 @@ class Saboteur:
             if step.deed in ("fill_etcd", "hoard", "flood"):
                 origin = self.wire.now()
                 self.note_memory()
-        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
+            elif step.deed == "ballast":
+                origin = self.wire.now() - step.at
+        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE, *strains.WITH_AMPLE_ROOM) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
     def poison(self, first_round, restarts):
@@ -442,7 +448,12 @@ class Saboteur:
             armed.touch()
         ask = lambda *request: self.clients.insist("poison request", "operator", *request)["reply"]
         config = {"tile": 32, "tolerance": 0, "max_rounds": 100_000, "patience": 100_000}
-        job = ask("POST", "jobs", {"key": os.urandom(8).hex(), "model": str(self.cluster.models / "poisoned"), "config": config})["job"]
+        body = {"key": os.urandom(8).hex(), "model": str(self.cluster.models / "poisoned"), "config": config}
+        # A node reads a sample of a file to pin it, and rightly refuses the job if that meets the poison.
+        if "opening the input kills the process" in (reply := ask("POST", "jobs", body)).get("message", ""):
+            armed.unlink()
+            reply = ask("POST", "jobs", body)
+        job = reply["job"]
         self.cluster.wait(lambda: ask("GET", f"jobs/{job}").get("saved_round", 0) >= first_round, 30)
         armed.touch()
         self.cluster.wait(lambda: ask("GET", f"jobs/{job}").get("state") == "failed", 90)
@@ -510,7 +521,7 @@ def preloads(options, folder, read_faults):
     if faults.clock_jump in options.faults:
         environment = sandbox.false_clocks()
         libraries.append(environment["LD_PRELOAD"])
-    if {more_faults.hung_input, more_faults.failing_input, more_faults.hung_output_of_one, more_faults.unreadable_files} & set(options.faults):
+    if {more_faults.hung_input, more_faults.failing_input, more_faults.hung_output_of_one, more_faults.unreadable_files, strains.write_only_disk} & set(options.faults):
         libraries.append(read_faults.path.with_name("faults.so"))
         environment["FAULT_RULES"] = read_faults.path
     if options.without_fsync:
@@ -566,6 +577,7 @@ def record(options, folder):
             clients.finish(patience=5 if saboteur.is_hopeless else 120)
         finally:
             shared.output_disk.unhang()
+            saboteur.strains.lasting.close()
             saboteur.is_over.set()
             supervisor.join()
             cluster.do("mend_disk", saboteur.everyone)

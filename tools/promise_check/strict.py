@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, fleet, greed, placing, privacy, reviewers, stopped, surveys, turnover, upgrade
+from . import errands, fleet, greed, placing, privacy, reviewers, stopped, strains, surveys, turnover, upgrade
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -166,7 +166,11 @@ def steps_of_publishing(record, sights):
 def standstills(record, sights, excuses=is_change):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
     changes, news = [time_of(deed, record) for deed in record.of("deed") if excuses(deed)], collections.defaultdict(dict)
-    published = steps_of_publishing(record, sights)
+    steps = steps_of_publishing(record, sights)
+    # A cluster with a store recovers by itself. That counts as the operator's recovery does, once, for the jobs that tell of it.
+    recoveries = earliest(((entry["job"], entry["event"]["at_round"]), entry["ended"]) for entry in record.events("recovered"))
+    for (job, _), time in recoveries.items() if recoveries and record.has_store else ():
+        steps[job].append(time)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -176,7 +180,7 @@ def standstills(record, sights, excuses=is_change):
             news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
-        times = sorted(time for time in (*news[job].values(), *published[job], *changes) if start < time < end)
+        times = sorted(time for time in (*news[job].values(), *steps[job], *changes) if start < time < end)
         # A job that nobody looked at may have gone on.
         is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
         yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))
@@ -331,4 +335,5 @@ ALWAYS = (
     *surveys.ALWAYS,
     *reviewers.ALWAYS,
     *placing.ALWAYS,
+    *strains.ALWAYS,
 )

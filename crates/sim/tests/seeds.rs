@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, FLEET_SEEDS, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, TURNOVER_SEEDS,
-    Tamper, VOTER_SEEDS, Violation, run,
+    CROWDED_SEEDS, Detail, FAR_ETCD_SEEDS, FLEET_SEEDS, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep,
+    TURNOVER_SEEDS, Tamper, VOTER_SEEDS, Violation, run,
 };
 
 const SEEDS: u64 = 2_000;
@@ -88,6 +88,14 @@ fn with_workers_and_a_store_every_promise_is_kept() {
         ["a request to the store fails", "a name in the store is taken", "a damaged entry is found in the store"];
     let missed: Vec<_> = faults.chain(paths.map(String::from)).filter(|it| !sweep.reached.contains_key(it)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn so_it_is_with_an_etcd_that_is_far_away() {
+    let sweep = Sweep::of(FAR_ETCD_SEEDS..FAR_ETCD_SEEDS + 150, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+    assert!(["etcd is far away", "hardship: UnequalNodes"].iter().all(|path| sweep.reached.contains_key(*path)));
 }
 
 #[test]
@@ -330,9 +338,7 @@ fn a_node_frees_its_memory_after_lossy_links() {
     }
 }
 
-// known_bug("K301")
 #[test]
-#[should_panic(expected = "clients wait in vain")]
 fn an_earlier_round_can_be_fetched_after_the_store_has_lost_an_object() {
     run(32_420_023_257, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -239,6 +239,8 @@ pub struct Location {
     pub replicas: Vec<(Address, ShardSet)>,
     /// The leader has given up on the results that those lack: it awaits no node, and they cannot be recomputed.
     pub is_final: bool,
+    /// That was found long ago, and a request for outputs is about to cause another attempt.
+    pub is_outdated: bool,
     /// Etcd lacks some of the job's reports, and no node that is up has them.
     pub lacks_reports: bool,
 }

@@ -28,7 +28,7 @@ use crate::fault::Fault;
 use crate::hardship::Hardship;
 use crate::host::Host;
 use crate::referee::{Known, Promise, Referee, Violation, require};
-use crate::scenario::{EtcdKind, FLEET_SEEDS, Scenario, TURNOVER_SEEDS};
+use crate::scenario::{EtcdKind, FAR_ETCD_SEEDS, FLEET_SEEDS, Scenario, TURNOVER_SEEDS};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
@@ -142,6 +142,10 @@ impl World {
         }
         if scenario.config.store.is_some() {
             cluster.bucket.latency = dice.scale(MILLI..=150 * MILLI);
+        }
+        if (FAR_ETCD_SEEDS..2 * FAR_ETCD_SEEDS).contains(&seed) {
+            cluster.store.distance = dice.among(10 * MILLI..=100 * MILLI);
+            cluster.chronicle.reach("etcd is far away");
         }
         if seed >= TURNOVER_SEEDS
             && (seed < FLEET_SEEDS || dice.percent(25))

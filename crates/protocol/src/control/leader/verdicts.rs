@@ -97,14 +97,18 @@ fn fail_if_at_work(cx: &mut Context, job: &mut Job, error: InputError) {
     }
 }
 
-/// Allows another attempt at an ended job's lost results, if a client has asked for them since the last one failed.
-pub fn review(cx: &mut Context, job: &mut Job) {
+/// Whether the last attempt at an ended job's lost results failed so long ago that the next request gets another.
+pub fn is_outdated(cx: &Context, job: &Job) -> bool {
     // Only an upgrade calls an ended job invalid, for an engine that no node can have again.
     let may_pass = job.committed.state().unrepeatable.as_ref().is_some_and(|it| !matches!(it, InputError::Invalid(_)));
+    may_pass && cx.since(job.failed_at) > (REQUEST_TIMEOUTS + 1) * cx.config.failure_timeout
+}
+
+/// Allows another attempt at an ended job's lost results, if a client has asked for them since the last one failed.
+pub fn review(cx: &mut Context, job: &mut Job) {
     let timeout = cx.config.failure_timeout;
-    let has_stood = cx.since(job.failed_at) > (REQUEST_TIMEOUTS + 1) * timeout;
     let is_wanted = job.pins.values().any(|&asked| cx.since(asked) < REQUEST_TIMEOUTS * timeout);
-    if may_pass && has_stood && is_wanted && job.is_committed() {
+    if is_outdated(cx, job) && is_wanted && job.is_committed() {
         cx.log(format!("job {}: its input gets another try", job.draft.job));
         job.draft.update(|state| (state.unrepeatable, state.given_up) = (None, state.rewinds));
     }

@@ -76,7 +76,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [B8: uploads took the room of an import](B8-uploads-took-an-imports-room.md)
 - [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
 - [C4: a key's job was not found once its model went another way](C4-a-key-and-the-way-of-its-model.md)
-- [C5: a repeated upload is refused for its size](C5-a-repeated-upload-that-would-not-fit.md)
+- [C5: a repeated upload was refused for its size](C5-a-repeated-upload-that-would-not-fit.md)
 - [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
@@ -323,7 +323,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K66. A job was not found by a key of 16 hexadecimal digits](K66-a-key-like-an-id.md)
 - [K67. A name could mean an earlier job while there was no leader](K67-a-name-in-a-list-that-is-behind.md)
 - [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
+- [K301: the simulator took a slow remaking for a hang](K301-a-slow-remaking-taken-for-a-hang.md)
 - [K401. A test took a result's move for recorded](K401-a-move-that-was-not-yet-recorded.md)
+- [K406: many clients of lost results never got the final refusal](K406-no-final-refusal-for-a-crowd.md)
 - [On a sparse mosaic, an empty sample passed for a sound one](L1-an-empty-sample.md)
 - [Weights took a gap in their guide for black ground](L2-gaps-in-a-guide.md)
 - [Filtered marginals of byte probabilities were wrong with many classes](L4-filtered-beliefs-of-bytes.md)

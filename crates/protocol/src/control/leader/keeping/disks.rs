@@ -21,9 +21,9 @@ const RELIEVED_PARTS: u64 = 22;
 /// How good a node is as a holder, from the worst to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fitness {
-    /// It is down, or a worker.
+    /// It is down.
     Absent,
-    /// Its disk fails, it is leaving, or it keeps restarting. Its copies are only sources for others.
+    /// Its disk fails, it is leaving, it keeps restarting, or it is a worker. Its copies are only sources for others.
     Unfit,
     /// It has no room for the job's next entries. The copies that it has are as good as any.
     Full,
@@ -59,8 +59,9 @@ impl Disks {
         let mut machines = BTreeMap::new();
         let disk = |place: Place| {
             let (profile, peer, next_machine) = (nodes.profile(place), nodes.up.get(&place), machines.len());
-            let fitness = match peer.filter(|_| profile.role.is_core()) {
+            let fitness = match peer {
                 None => Fitness::Absent,
+                Some(_) if !profile.role.is_core() => Fitness::Unfit,
                 Some(peer) if has_ended && cx.has_bug(Bug::CountSickReplica) && !peer.leaving => Fitness::Fit,
                 Some(peer) if !peer.is_fit() => Fitness::Unfit,
                 Some(_) if keeps_restarting(place) && steady.len() >= cx.config.replicas() => Fitness::Unfit,

@@ -45,13 +45,17 @@ fn earlier_markers(data: &Path) -> impl Iterator<Item = PathBuf> {
 }
 
 /// Whether an earlier release has made this folder, whether or not it has been converted since.
-pub fn is_inherited(data: &Path) -> bool {
-    earlier_markers(data).chain([data.join(INHERITED)]).any(|marker| marker.exists())
+pub fn is_inherited(data: &Path) -> io::Result<bool> {
+    any_exists(earlier_markers(data).chain([data.join(INHERITED)]))
 }
 
 /// Whether a later release has marked this folder as its own.
-pub fn has_later_format(data: &Path) -> bool {
-    (DISK_VERSION + 1..=u8::MAX).any(|format| data.join(format!("format-{format}")).exists())
+pub fn has_later_format(data: &Path) -> io::Result<bool> {
+    any_exists((DISK_VERSION + 1..=u8::MAX).map(|format| data.join(format!("format-{format}"))))
+}
+
+fn any_exists(mut paths: impl Iterator<Item = PathBuf>) -> io::Result<bool> {
+    paths.try_fold(false, |found, path| Ok(found || path.try_exists()?))
 }
 
 /// Converts a folder on which the caller holds the lock, if it needs that. Only a node of a cluster has a `seal`.
@@ -63,7 +67,7 @@ pub fn convert(data: &Path, seal: Option<Seal>) -> Result<(), Error> {
     if is_converted && FORMATS.into_iter().any(|format| old_marker(data, format).exists()) {
         return Err(Error::Mixed);
     }
-    if !is_inherited(data) {
+    if !is_inherited(data)? {
         return Ok(());
     }
     if !is_converted {

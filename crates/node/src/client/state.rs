@@ -19,7 +19,7 @@ impl Client {
     pub fn of_state(folder: &Path) -> Result<(Client, JobId), Error> {
         let no_job =
             || Error::Invalid(format!("{} holds no job; name the folder that --state was given", folder.display()));
-        if !folder.join(JOB_FILE).exists() {
+        if folder.is_file() || matches!(folder.join(JOB_FILE).try_exists(), Ok(false)) {
             return Err(no_job());
         }
         let settings = Alone {

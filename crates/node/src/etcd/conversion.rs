@@ -60,7 +60,7 @@ impl Converter {
         Converter {
             sealer,
             found_other_format: Notify::new(),
-            obstacle: seamline_upgrade::folder::is_inherited(data).then_some(Obstacle::Unasked).into(),
+            obstacle: seamline_upgrade::folder::is_inherited(data).unwrap_or(true).then_some(Obstacle::Unasked).into(),
         }
     }
 

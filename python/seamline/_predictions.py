@@ -200,7 +200,7 @@ class Predictions:
 
     def adopt_network(self) -> None:
         """Records that this run's network has passed its checks. It comes before the windows that the run adds."""
-        if self.fingerprint is None or self._has_fingerprint():
+        if self.fingerprint is None or not self.saved or self._has_fingerprint():
             return
         self._networks += 1
         self.folder.put(f"{NETWORKS_FOLDER}/{self._networks}", self.fingerprint.encode())
@@ -235,6 +235,7 @@ class Predictions:
             if not self.saved:
                 put_json(self.folder, PLAN_FILE, asdict(self.plan) | {"classes": classes, "variable": VARIABLE})
                 self.saved = self._read_plan()
+                self.adopt_network()
         return int(self.saved["classes"])
 
     def put(self, part: Window, chunk: _native.Chunk, is_stored: bool, is_check: bool) -> bytes | None:

@@ -48,6 +48,14 @@ def test_an_earlier_map_with_other_codes_is_refused(door):
         label(write("june.tif", LOGITS[::-1]), classes=CLASSES[::-1], previous=may)
 
 
+def test_a_recoded_array_is_told_of_its_attributes():
+    label(write("scores.tif", LOGITS), "may.tif")
+    june, recoded = write("june.tif", LOGITS[::-1]), 2 - rioxarray.open_rasterio("may.tif")
+    with pytest.raises(seamline.BadInput, match="attributes"):
+        label(june, classes=CLASSES[::-1], previous=recoded)
+    assert label(june, classes=CLASSES[::-1], previous=recoded.drop_attrs(deep=False)).converged
+
+
 def test_a_tile_whose_name_is_not_utf8_is_refused():
     os.mkdir("tiles")
     for column in range(2):
@@ -59,12 +67,15 @@ def test_a_tile_whose_name_is_not_utf8_is_refused():
         label("tiles/*.tif")
 
 
-def test_a_scene_whose_name_is_not_utf8_is_refused():
+@pytest.mark.parametrize("folder", [b"scenes/", b"scenes/2024/"])
+def test_a_scene_whose_name_is_not_utf8_is_refused(folder):
     for scene in "ab":
         os.makedirs(f"scenes/{scene}")
         write(f"scenes/{scene}/features.tif", LOGITS)
         write(f"scenes/{scene}/annotations.tif", TRUTH)
-    os.rename(b"scenes/b", b"scenes/" + LATIN_1)
+    os.makedirs(folder + b"empty " + LATIN_1)
+    seamline.learn("scenes", labels=3, max_rounds=1)
+    os.rename(b"scenes/b", folder + LATIN_1)
     with pytest.raises(seamline.BadInput, match="nster.*not UTF-8"):
         seamline.learn("scenes", labels=3, max_rounds=1)
 

@@ -491,7 +491,7 @@ fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
 
 /// Refuses scenes that lie deeper than they are looked for. To read them could mix held-out scenes with the others.
 fn check_no_scenes_below(folder: &Place, levels: usize) -> Result<(), InputError> {
-    for inner in plain_folders(folder) {
+    for inner in plain_folders(folder)? {
         let names = inner.entries().unwrap_or_default();
         let stems = by_stem(&inner, &names);
         let has = |wanted: &str| stems.keys().chain(&names).any(|name| name.eq_ignore_ascii_case(wanted));
@@ -507,11 +507,14 @@ fn check_no_scenes_below(folder: &Place, levels: usize) -> Result<(), InputError
 }
 
 /// The folders in one, as far as it can be listed, that are neither hidden nor Zarr stores.
-fn plain_folders(parent: &Place) -> Vec<Place> {
-    let mut names = parent.folders().unwrap_or_default();
+fn plain_folders(parent: &Place) -> Result<Vec<Place>, InputError> {
+    let mut names = match parent.folders() {
+        Err(why) if why.kind() == std::io::ErrorKind::InvalidFilename => return Err(parent.unreadable(why)),
+        listed => listed.unwrap_or_default(),
+    };
     names.retain(|name| !name.starts_with('.') && crate::Format::of(name).is_none());
     names.sort();
-    names.iter().map(|name| parent.join(name)).collect()
+    Ok(names.iter().map(|name| parent.join(name)).collect())
 }
 
 fn in_folders(parent: &Place, mut names: Vec<String>, reading: FeatureReading) -> Result<Vec<Annotated>, InputError> {
@@ -542,7 +545,7 @@ fn check_has_no_mask(folder: &Place) -> Result<(), InputError> {
 
 /// Refuses a folder with `images/` and `masks/` that lies where a single scene is expected.
 fn check_holds_no_pairs(folder: &Place) -> Result<(), InputError> {
-    let inner = plain_folders(folder);
+    let inner = plain_folders(folder)?;
     if ["images", "masks"].iter().all(|name| inner.contains(&folder.join(name))) {
         let fix = "name this folder itself, with all the scenes that are meant in it, or move it away";
         return Err(folder.invalid(format!("it has images/ and masks/ of its own, which would be left out; {fix}")));
@@ -574,7 +577,7 @@ fn images_in(folder: &Place) -> Result<BTreeMap<String, Place>, InputError> {
     let names = folder.entries().map_err(|why| folder.unreadable(why))?;
     let mut inner = vec![folder.clone()];
     for _ in 0..LEVELS_SEARCHED {
-        inner = inner.iter().flat_map(plain_folders).collect();
+        inner = inner.iter().map(plain_folders).collect::<Result<Vec<_>, _>>()?.concat();
         if let Some(found) = inner.iter().find(|it| !by_stem(it, &it.entries().unwrap_or_default()).is_empty()) {
             return Err(found.invalid(format!("its images would be left out; move them up into {folder}, or away")));
         }

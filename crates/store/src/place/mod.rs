@@ -289,9 +289,17 @@ impl Place {
                 let mut folders = Vec::new();
                 for entry in fs::read_dir(access::to_read(path)?)? {
                     let entry = entry?;
-                    if is_folder(&entry.path())? {
-                        let unnamed = |name| io::Error::other(format!("the name {name:?} is not UTF-8; rename it"));
-                        folders.push(entry.file_name().into_string().map_err(unnamed)?);
+                    if !is_folder(&entry.path())? {
+                        continue;
+                    }
+                    match entry.file_name().into_string() {
+                        Ok(name) => folders.push(name),
+                        Err(name) if name.as_encoded_bytes().starts_with(b".") => {}
+                        Err(_) if fs::read_dir(access::to_read(entry.path())?)?.next().is_none() => {}
+                        Err(name) => {
+                            let why = format!("the name {name:?} is not UTF-8; rename it");
+                            return Err(io::Error::new(io::ErrorKind::InvalidFilename, why));
+                        }
                     }
                 }
                 Ok(folders)

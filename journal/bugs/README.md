@@ -88,6 +88,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C401, C402: small jobs keep a large one queued](C401-a-paused-job-held-up-all-long-ones.md)
 - [C403: a user gets a share of time for each priority](C403-a-share-for-each-priority.md)
 - [C404: a small worker has a huge job refused](C404-a-small-worker-and-a-huge-job.md)
+- [C405. A read error passed for another program's folder](C405-a-read-error-as-another-format.md)
 - [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
 - [A file on a server without ETags and dates was known by its size alone](D2-a-server-that-names-no-version.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
@@ -325,6 +326,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
 - [K301: the simulator took a slow remaking for a hang](K301-a-slow-remaking-taken-for-a-hang.md)
 - [K401. A test took a result's move for recorded](K401-a-move-that-was-not-yet-recorded.md)
+- [K402. A test of memory counted the engine's code](K402-a-peak-that-counted-the-engines-code.md)
 - [K406: many clients of lost results never got the final refusal](K406-no-final-refusal-for-a-crowd.md)
 - [On a sparse mosaic, an empty sample passed for a sound one](L1-an-empty-sample.md)
 - [Weights took a gap in their guide for black ground](L2-gaps-in-a-guide.md)
@@ -480,6 +482,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [O402: a stale machine that returned late brought a revoked user](O402-a-late-machine-brought-a-revoked-user.md)
 - [O403: a recovery without the store led to the loss of its backup](O403-an-unread-backup-was-overwritten.md)
 - [O404: one machine from an abandoned recovery halted a working cluster](O404-a-returning-machine-halted-a-cluster.md)
+- [O405. Logs stayed on core nodes that had come back as workers](O405-logs-on-nodes-that-became-workers.md)
 - [O406: a recovery waited for a backup that had never existed](O406-a-backup-that-never-existed.md)
 - [O407: a repeated recovery trusted logs that had imported nothing](O407-a-repeated-recovery-trusted-empty-logs.md)
 - [A HEAD without a length](P1-a-head-without-a-length.md)
@@ -706,6 +709,12 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X245. An earlier map under weights could not be updated](X245-an-earlier-map-under-weights.md)
 - [X246: Some published updates cannot be repeated](X246-updates-that-cannot-be-repeated.md)
 - [X247: an update of an earlier map mixes two models, and two kinds of confidence](X247-an-update-inherits-the-earlier-model.md)
+- [X401. A folder in Latin-1 blinded the guard against scenes that lie too deep](X401-a-latin-1-folder-blinded-a-guard.md)
+- [X402. A recoded xarray was told to be recoded](X402-a-recoded-xarray.md)
+- [X403. The fingerprint of a network raised on odd objects](X403-a-fingerprint-that-raised.md)
+- [X404. A refused first try made a store doubt every network](X404-a-refused-first-try.md)
+- [X405. An unchanged script got another fingerprint](X405-an-unchanged-script-with-another-fingerprint.md)
+- [X406. The fingerprint missed edits of the user's own code](X406-edits-that-the-fingerprint-missed.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

@@ -29,3 +29,5 @@ A thin link is not affected, since the limit counts only the time without any ac
 **A wrong guess.** In a failed test's log a commit came a second after a removal, and we took that for the same stall. It was a revocation, which waits until a silent node is given up.
 
 **After the fix,** the first two faults of the same seed broke no promise, and the longest of 49 stops of a peer took 26 ms. Ten nodes, of which one froze every 5 s, finished their job and never stood still for over 4.2 s.
+
+**A later review of what is left (T4).** A node can see the full stream without any privilege, but cannot end it: destroying a socket through netlink needs `CAP_NET_ADMIN`, and etcd takes no listener from its parent. So the relay in the table is the only fix that we know. It would change the path of every vote to mend a pause that loses nothing, and was not attempted.

@@ -42,10 +42,7 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 ## Around the latest fixes
 
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass, but may no longer take their old course.
-- `user confirm` goes by a count of recoveries, which [does not order two branches](bugs/X204-counts-of-recoveries-are-no-order.md).
-- The tests' rigs run `user confirm` whenever it is asked for, so they would not notice a needless suspension.
-- A power cut just after a voter's removal twice kept an automatic recovery from beginning.
-- A user whom only the missing machines know cannot be revoked.
+- Without a store, the recorded histories would not notice a needless suspension of tokens: whether the survivors saw the quorum end depends on timing.
 - With many clients polling lost results, the final refusal had not come after 65 s.
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
 - Weights for one band named "water" accepted one named "building". A map of 20 unnamed classes is refused as a guide.

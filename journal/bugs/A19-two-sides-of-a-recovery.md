@@ -21,3 +21,8 @@ No message passes, so neither can learn of the other's key.
 An earlier design gave [both jobs one id](A23-two-jobs-under-one-key.md), so that a client could be shown its rival's result. A first fix retired such an id, and ids by identity then removed the case.
 
 **Test.** `test_one_key_is_one_job_while_two_sides_of_a_recovery_are_apart` is expected to fail. With a store, `test_a_quorum_that_is_cut_off_confirms_nothing_once_the_others_are_recovered` passes.
+
+**A later review,** by a fixer of recoveries, upholds the argument, with two corrections.
+
+- "It takes the later identity at once" was false for a node that could not write it to its disk. That node went on leading. It now refuses every transaction while it hears the other side: `test_a_node_that_hears_of_a_recovery_and_cannot_save_it_confirms_nothing_more`.
+- The sides need not run at once. Machines that a recovery has missed may be started, and even recovered, while its survivors are down. They lack its revocations, and suspend nothing if half of their own voters have their logs. Their disks are the same as after a plain power cut. To suspend whenever any machine is missing would cover a part of that, at the price of stopping all users after nearly every recovery.

@@ -18,3 +18,5 @@
 **Tests.** `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator` in `tests/cluster/test_cold_start.py`, and `test_a_power_cut_that_empties_two_disks_of_three_needs_no_operator` in `tests/cluster/test_recovering_with_a_store.py`.
 
 **Cost.** Such a restart changes the cluster's identity, as any recovery does.
+
+**A later review,** by a fixer of recoveries, found no evidence that `recoverable_log` leaves unused. A steady voter does not help with three: the other two may have committed without it. But the rest is a choice, and no impossibility. To go on would lose a commit only if a second disk were an old copy, which is the fault of [A18](A18-a-majority-goes-back.md). There nothing shows it. Here one disk is known to have been replaced, so the pause stays.

@@ -11,3 +11,5 @@
 **Test.** `test_a_map_is_not_given_to_whoever_once_had_its_name`.
 
 **Cost.** An old single file on a disk is read to its end at each check, until it has first been replaced. Only an operator's job can replace an old `.vrt` whose name two users have had.
+
+**A second look at the rest.** The pieces of a `.vrt` of 0.3.0 say whether a job wrote them, which could stand in for the stamps. But a cluster of 0.2.0 has the very same rows, and its jobs numbered their pieces at random, so half of its users' maps would be taken from them. A job's time of publication is gone once it is forgotten. To refuse every map without a stamp would break what the guide to upgrading promises. So it stays open, with an expected failure in `unlogged.rs`.

@@ -6,6 +6,8 @@
 
 **Cause.** `revocations::may_be_lost` asked only whether every core node answered.
 
-**A fix that is not merged.** A greeting says how many core nodes the sender's last leader had, which is 0 on an emptied disk. As many nodes with disks must be there as any of them has known. The same rule now holds for the nodes' own etcd if it has gone backwards or all its members are damaged, since its logs then prove nothing.
+**Fix.** A greeting says how many core nodes the sender's last leader had, which is 0 on an emptied disk. As many nodes with disks must be there as any of them has known. The same rule now holds for the nodes' own etcd if it has gone backwards or all its members are damaged, since its logs then prove nothing.
 
-**Open.** There was no time to test it in full. The expected failure is in `test_flawed_recoveries.py`.
+**Test.** `test_with_the_users_own_etcd_only_nodes_with_their_disks_rule_out_a_lost_revocation`.
+
+**Cost.** More such recoveries need `user confirm`.

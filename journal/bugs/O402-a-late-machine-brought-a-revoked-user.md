@@ -6,6 +6,8 @@
 
 **Cause.** A confirmation vouched for a recovery, and not for the tokens that the operator had seen. The command even gave one by itself if there were none.
 
-**A fix that is not merged.** A confirmation names its tokens, and the command gives none. That alone would suspend the users of every machine that returns. So a log of etcd is imported with a row that says whose it is, where it ends and who voted then. Once half of an identity's last voters have such rows, no revocation of that identity can be missing. A token works if that holds for each identity from its own to the doubted one.
+**Fix.** A confirmation names its tokens, and the command gives none. That alone would suspend the users of every machine that returns. So a log of etcd is imported with a row that says whose it is, where it ends and who voted then. Once half of an identity's last voters have such rows, no revocation of that identity can be missing. A token works if that holds for each identity from its own to the doubted one.
 
-**Open.** It breaks `test_what_could_not_be_read_during_a_recovery_is_imported_once_it_can`, which expects a late token to work unconfirmed. The expected failure is in `test_flawed_recoveries.py`.
+**Tests.** `test_a_token_that_a_stale_machine_brings_later_waits_until_no_revocation_can_be_missing`, and a unit test in `trust/users.rs`.
+
+**Cost.** A row for each imported log. A sound user whom only a stale machine knows waits for a second `user confirm`, and only that user is told so.

@@ -6,6 +6,8 @@
 
 **Cause.** Any later identity could replace the arbiter, and one that was no longer recovering dropped the earlier backups.
 
-**A fix that is not merged.** The arbiter refuses an identity that was recovered without it (`Attested::is_unread_by`). That halts etcd, and the next `cluster recover` imports the backup. This backup lacks what was confirmed in between, so that recovery suspends tokens as one without a store does, and never begins by itself without a witness.
+**Fix.** The arbiter refuses an identity that was recovered without it (`Attested::is_unread_by`). That halts etcd, and the next `cluster recover` imports the backup. This backup lacks what was confirmed in between, so that recovery suspends tokens as one without a store does, and never begins by itself without a witness.
 
-**Open.** There was no time to test it in full. The expected failure is in `test_flawed_recoveries.py`.
+**Test.** `test_what_the_store_has_outlasts_a_recovery_on_a_machine_that_never_knew_of_it`.
+
+**Cost.** One more recovery in that case.

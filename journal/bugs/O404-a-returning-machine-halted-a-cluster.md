@@ -6,10 +6,12 @@
 
 **Cause.** A node takes the greatest identity that it meets, whether or not its etcd can start.
 
-**A fix that is not merged.** A voter remembers that it has left a working etcd for one of another branch. If most of its fellow voters are there, and half of the new ones are stopped or refuse connections, it recovers the cluster as an operator would. The operator has given up those machines already, by recovering without them.
+**Fix.** A voter remembers that it has left a working etcd for one of another branch. If most of its fellow voters are there, and half of the new ones are stopped or refuse connections, it recovers the cluster as an operator would. The operator has given up those machines already, by recovering without them.
 
 **An option that lost.** Not to take the greater identity until it has a leader would leave the returning machine out for good, with all that it holds.
 
 **What it leaves.** The pause stays if the other side's voters are silent in such numbers that they might have a quorum, or if the nodes restart before they have recovered. It names the machines and the command.
 
-**Open.** There was no time to test it in full. The expected failure is in `test_flawed_recoveries.py`.
+**Test.** `test_one_machine_from_an_abandoned_recovery_halts_no_cluster`.
+
+**Cost.** A pause of about 15 s. Tokens are suspended if the other side may have lost a revocation.

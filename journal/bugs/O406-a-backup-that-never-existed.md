@@ -6,6 +6,8 @@
 
 **Cause.** An operator's recovery needed a backup whenever the node had a store.
 
-**A fix that is not merged.** It needs none if no survivor knows of a store, the store has no arbiter of this cluster's, and the survivors are known to be up to date. One of them must have served under this release, since earlier ones left no note of their store. Such a recovery waits for unreadable disks, as any without a store does.
+**Fix.** It needs none if no survivor knows of a store, the store has no arbiter of this cluster's, and the survivors are known to be up to date. One of them must have served under this release, since earlier ones left no note of their store. Such a recovery waits for unreadable disks, as any without a store does.
 
-**Open.** There was no time to test it in full. The expected failure is in `test_flawed_recoveries.py`.
+**Test.** `test_a_voter_may_be_lost_in_the_restart_that_adds_a_store`.
+
+**Cost.** None. Survivors that may be behind still wait for `--skip-unreadable`, or for a start without the flag.

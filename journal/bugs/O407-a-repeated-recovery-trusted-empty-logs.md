@@ -6,6 +6,8 @@
 
 **Cause.** Half of the *new* etcd's voters had their logs, which was taken for proof.
 
-**A fix that is not merged.** A node notes on its disk that it has followed a leader of its identity. Unless some survivor has, the logs count only if every survivor of the last recovery is there with its disk.
+**Fix.** A node notes on its disk that it has followed a leader of its identity. Unless some survivor has, the logs count only if every survivor of the last recovery is there with its disk.
 
-**Open.** There was no time to test it in full. The expected failure is in `test_flawed_recoveries.py`.
+**Test.** `test_the_logs_of_a_recovery_that_was_cut_short_vouch_for_no_token`.
+
+**Cost.** A small file. A recovered cluster of an earlier release has none, so a recovery during its upgrade may suspend tokens without need.

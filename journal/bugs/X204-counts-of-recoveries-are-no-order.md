@@ -14,8 +14,20 @@
 
 **Cause.** `Table::from_iter` (`crates/node/src/trust/users.rs`) compares numbers of recoveries that were counted on different branches. In case 1 both are 1. In case 2 the earlier revocation has 2, and the later token 1.
 
-**Fix.** A row names the identity, and not only its count. A token lists the revocations that had been heard of, and any other from as many recoveries or more ends it. That mends case 1.
+**A first fix** had each row name its identity, and each token list the revocations that it had heard of. That mended case 1. But a token from a branch with more recoveries still outlasted a later revocation, and `user confirm` went by a count too.
 
-Case 2 has no fix. The disks are the same as if the token had come first and the revocation last, on branches that never met. So the revocation stands, as a withdrawn share does, and the manual says so. Case 3 has none either, since the old rows do not say when they were made. If the branch with the token has had more recoveries, the token stands, even if it was the earlier.
+**Fix.** No count is compared any more. An identity lists those from which it descends, and a row carries a hybrid logical clock. A revocation ends every token of its name, unless it is the earlier by that clock *and* the token's identity descends from its own or had heard of it. A confirmation names the identity whose doubt it ends.
 
-**Test.** `a_revocation_ends_the_tokens_that_a_recovery_had_lost_and_no_later_ones`. Case 1 was also run again on real nodes.
+| Option | Why not |
+|---|---|
+| Any revocation that a token has not heard of ends it | An old revocation on the missing machines would end a token given after a plain recovery |
+| Descent alone | The missing machines may go on after a recovery, and revoke later |
+| Clocks alone | It would mend case 2, but one wrong clock would bring a user back |
+
+**What it leaves.** In case 2 the revocation stands, as a withdrawn share does, and the manual says so. Case 3 has no fix, since the old rows are the same as after a plain change of token. The guide to upgrading says to revoke again.
+
+**A user whom only the missing machines know** is shut out by adding the name and revoking it, and the refusal now says that. To let any name be revoked would let a misspelt one pass for done.
+
+**Tests.** `test_a_revocation_outlasts_an_earlier_token_from_a_branch_with_more_recoveries`, and those in `trust/users.rs`.
+
+**Cost.** Up to nine epochs in the identity, and new kinds of rows. A clock that is far ahead on a missing machine can end a later token.

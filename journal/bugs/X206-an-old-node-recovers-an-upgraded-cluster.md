@@ -15,6 +15,12 @@ Once that node was upgraded, all was right again, in every run that went so far.
 
 **Cause.** The inverted identity guards only an etcd that runs. A recovery founds another, in the old format, and neither the voters' greetings nor the store shut the old program out. In case 2 it also drops every row that it cannot parse (`unseal`, in `crates/node/src/trust/registry.rs`), and since 70027bcf all new rows are `GivenAfter` or `RevokedAfter`.
 
-**Mended in part.** Every revocation has its plain row again, which the old program reads.
+**Fix.** A greeting and a founder's order name their disk format. An older node counts as silent, and its invitations and orders are refused. It is always told that the answering node follows a leader, since that is the one answer after which formats 5 and 6 neither start etcd nor recover. An automatic recovery lacks nothing, so it no longer waits for such a node. The arbiter has a new header, which the old programs refuse. So a revocation no longer needs the plain row that a first, partial fix had given it.
 
-**Open.** The old node can still get a vote, and found an etcd. Nothing has been tried. The likeliest fix is to move the voters' routes, so that nodes of two formats cannot greet each other, and to mark the store. The finder's tests need the old program, so the project has none yet.
+**An option that lost.** Moving the voters' routes makes the new nodes look dead. Release 0.4.0 would then obey `cluster recover` beside a living quorum, which it refuses today, and the two sides would never meet.
+
+**What it leaves.** Without a store and with every upgraded node down, the old node cannot know, and obeys the operator. The others take its identity when they return, and wait until it is upgraded. An old program says of the new arbiter "is damaged; delete that", which we cannot change. The manual warns of it.
+
+**Test.** `test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing`, with a stand-in.
+
+**Cost.** A voter that comes back with the old release holds up a cold start, as one of 0.3.0 always did.

@@ -14,6 +14,8 @@
 
 **Cause.** In case 1, `founding::succeed` calls `check_agreement` but not `check_company`, so a lone survivor agrees with itself. It sets `needs_backup`, and `check_claim` then takes the cluster for bound. In cases 2 and 3, `succeed` lists every core node that answers among the survivors. One with another `given_store` follows no leader, and `recovery::missing_survivors` waits for it without end.
 
-**Likeliest fix.** Refuse a recovery on a node with `--store` if no survivor knows of a store and there is no backup: recover first, and add the store afterwards. Leave nodes with another `given_store` out of the survivors, unless one is the witness.
+**Fix.** If neither a survivor nor an arbiter knows of the store, a recovery with one needs the same company as a leader that adds it. A survivor with another flag is left out where a witness or a backup has every commit, or the operator gives `--skip-unreadable`. Otherwise the recovery is refused, and names the node and the flag: to leave it out would pass over a disk that may have the last commits.
 
-**Open.** No fix has been tried. Its expected failure is in `test_mistaken_stores.py`.
+**Tests.** The two on stray flags in `test_mistaken_stores.py`.
+
+**Cost.** None. If the witness itself has the stray flag, an automatic recovery waits, and the log says for what.

@@ -12,6 +12,10 @@ In two other runs even the first recovery did not come in 75 s. There the power 
 
 **Cause.** `founding::succeed` refuses any automatic recovery if the arbiter has a later identity, even though all survivors of that identity answer with empty disks.
 
-**Likeliest fix.** Succeed the later identity if its arbiter has not been renewed for long. Or narrow the sentence.
+**Fix.** The arbiter names up to five of the survivors on which its identity was founded. If all of them answer with the earlier identity, they have lost their disks, and the later one is succeeded. The store makes any recovery safe, so this only has to keep a side that was left behind from deposing one that works. To go by the arbiter's age, as first planned, cannot work: an idle leader only reads it.
 
-**Open.** No fix has been tried. Its expected failure is in `test_needless_operators.py`.
+The guess about the other two runs was right. A node hears of a removal up to a second after its member. The wait for every voter now leaves out one that a later log has removed.
+
+**Tests.** `test_a_disk_that_has_missed_a_recovery_is_enough_for_the_next` and `test_a_power_cut_just_after_a_voters_removal_needs_no_operator`.
+
+**Cost.** About a hundred bytes in the arbiter of a recovered cluster.

@@ -12,6 +12,8 @@ After 40 s the new leader halts etcd. The third node returns, and the damaged me
 
 **Cause.** `Loader::finish` (`crates/protocol/src/control/leader/load.rs`) reads again for a fixed time, but nothing makes it ask another member. A sound one was running throughout. The halt is then written into the leader's key, where it stays.
 
-**Likeliest fix.** After a wrong digest, read from the next member, and never from one that says that it is damaged. Halt only once every voter has shown other records.
+**Fix.** A node sends no transaction to a voter whose greeting says that it is damaged, while a sound one has a leader (`Peers::trusted_voters`). So the loader's next reading is from a sound member, and no swap is decided by a damaged one.
 
-**Open.** No fix has been tried. Its expected failure is in `test_needless_operators.py`.
+**Test.** `test_one_voters_lost_key_needs_no_operator_though_another_is_away`.
+
+**Cost.** None.

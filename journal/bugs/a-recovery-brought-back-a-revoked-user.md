@@ -10,7 +10,7 @@
 
 **An option that lost.** To suspend after every recovery is simpler, but would stop every user's script after the commonest one, in which nodes die beside survivors that see it.
 
-**What it leaves.** A confirmation also covers tokens that are imported after it. A firewall that refuses connections looks like a death. Survivors on old copies of their disks count as they are, which is [A18](A18-a-majority-goes-back.md). If the only survivor that knew is lost before its import, a second recovery may not notice.
+**What it leaves.** A firewall that refuses connections looks like a death. Survivors on old copies of their disks count as they are, which is [A18](A18-a-majority-goes-back.md). Two further gaps were closed later: [tokens that are imported after the confirmation](O402-a-late-machine-brought-a-revoked-user.md), and [a survivor that is lost before its import](O407-a-repeated-recovery-trusted-empty-logs.md).
 
 **Test.** `tests/cluster/test_users_after_a_recovery.py`.
 

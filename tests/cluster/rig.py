@@ -207,12 +207,16 @@ class Cluster:
         until(lambda: self.count_in_logs(words), repr(words))
         until(lambda: self.status(job)["confirmed"], f"the commit of {words!r}")
 
-    def recover(self, at=None, skip_unreadable=False):
-        """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL."""
+    def recover(self, at=None, skip_unreadable=False, may_suspend=True):
+        """What `seamline cluster recover` prints, when it is given the folder, or only one node's URL.
+
+        It confirms the users if they are suspended, which they must not be after a recovery from a store."""
         where = f"https://{self.nodes()[at]['address']}" if at else self.folder
         command = "cluster", "recover", where, "--token-file", self.credentials / "operator.token", "--json"
-        outcome = json.loads(succeed(*command, *["--skip-unreadable"] * skip_unreadable))
+        ran = jobs.run(*command, *["--skip-unreadable"] * skip_unreadable, timeout=HANG_SECONDS)
+        outcome = json.loads(jobs.output_of(ran))
         if outcome.get("suspended_users"):
+            assert may_suspend and "Its store has all" not in ran.stderr, f"a needless suspension: {ran.stderr}"
             self.ask("user", "confirm", at=at)
         return outcome
 

@@ -4,6 +4,7 @@ Its users work in between. After each step, everything that was ever confirmed m
 """
 
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -169,6 +170,34 @@ def test_all_that_was_confirmed_outlasts_an_operators_day(release, part, tmp_pat
         for step in operator.back_up, *draw.sample(steps, len(steps)):
             print(step.__name__)
             team.work()
+            operator.settle()
+            step()
+            operator.settle()
+            team.check()
+
+
+def test_an_upgrade_may_come_in_the_middle_of_the_day(tmp_path):
+    """The backups are the old release's, and most machines are upgraded only after a recovery and some work."""
+    draw, maps = random.Random(f"{SEED} midday"), tmp_path / "maps"
+    maps.mkdir()
+    with reserved("0.4.0", "recovered"), contextlib.closing(OldCluster("0.4.0", "recovered", tmp_path)) as cluster:
+        names = draw.sample([f"n{number}" for number in range(1, 6)], 5)
+        for name in names:
+            cluster.copy_disk(name, tmp_path / name)
+        description = json.loads((cluster.folder / "cluster.json").read_text())
+        description["settings"]["allow_write"] = [str(maps)]
+        (cluster.folder / "cluster.json").write_text(json.dumps(description))
+        cluster.start(*names[:2])
+        assert cluster.recover()["recovered"]
+        cluster.add()
+        operator = Operator(team := Team(cluster, maps, draw), None)
+        for name in names:
+            (tmp_path / name).rename(operator.backups / name)
+        for name in names[2:]:
+            team.work()
+            cluster.start(name)
+            rig.until(lambda name=name: "is left to import" in cluster.log_of(name), "the import")
+        for step in draw.sample([operator.cut_the_power, operator.restore_a_disk, operator.replace_a_machine], 3):
             operator.settle()
             step()
             operator.settle()

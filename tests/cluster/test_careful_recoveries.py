@@ -2,6 +2,7 @@
 
 import contextlib
 import http.server
+import itertools
 import json
 import shutil
 import ssl
@@ -129,3 +130,27 @@ def test_a_node_that_was_never_upgraded_recovers_nothing_beside_one_of_an_earlie
         server.shutdown()
     assert status != 200 and f"an earlier release of Seamline still runs on {host}:{port}" in body["message"]
     assert identities(cluster) - {None} == before
+
+
+def test_a_node_that_hears_of_a_recovery_and_cannot_save_it_confirms_nothing_more(up):
+    cluster = up(2, "--replicas", 1)
+    cluster.voters()
+    cluster.kill("n1")
+    assert cluster.recover()["recovered"]
+    cluster.kill("n2")
+    cluster.start("n1")
+    assert cluster.recover()["recovered"]
+    cluster.kill("n1")
+    nonce = lambda name: json.loads((cluster.disk(name) / "identity").read_text().split("\n", 1)[1])["nonce"]
+    loser, winner = sorted(cluster.pids, key=nonce)
+    cluster.start(loser)
+    job = finish(cluster, loser, "apart")
+    # No file can be renamed to a folder's name.
+    (blocked := cluster.disk(loser) / "identity").unlink()
+    blocked.mkdir()
+    cluster.start(winner)
+    keys = map(str, itertools.count())
+    submit = lambda: call(cluster, loser, "POST", "jobs", {"key": next(keys), "model": "mosaic:16x16"}, seconds=30)
+    rig.until(lambda: "cannot write that to its disk" in str(submit()), "the refusal")
+    blocked.rmdir()
+    all_serve(cluster, job)

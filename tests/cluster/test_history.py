@@ -341,6 +341,12 @@ def a_token_in_a_reply(record):
     last_status(record)["reply"]["reason"] = record.entries[0]["tail"]
 
 
+@caught_by(promises.no_needless_suspension)
+def a_suspension_beside_a_store(record):
+    record.has_store = True
+    record.of("deed")[-1].update(deed="recover", outcomes=[{"stdout": "", "stderr": "run `seamline user confirm`"}])
+
+
 @caught_by(promises.no_node_panics)
 def a_panic(record):
     record.of("log")[-1]["line"] = "thread 'main' panicked"

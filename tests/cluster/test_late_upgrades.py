@@ -1,6 +1,8 @@
 """A machine that has missed an upgrade neither leads the cluster nor keeps the other nodes out."""
 
 import base64
+import contextlib
+import http.client
 import http.server
 import json
 import ssl
@@ -11,7 +13,7 @@ import pytest
 import corpus
 import rig
 from test_stored_clusters import unpack  # noqa: F401
-from vouching import address, all_serve
+from vouching import address, all_serve, etcd
 
 
 def stored_leadership(cluster):
@@ -57,3 +59,53 @@ def test_a_node_of_an_earlier_format_is_shut_out_and_holds_up_nobody(unpack):  #
         finally:
             server.shutdown()
     assert was_asked.is_set()
+
+
+def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up):
+    """The stand-in answers as formats 5 and 6 do: it reads today's greetings, and its own name no format."""
+
+    class OlderNode(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            calls.append(self.path.rsplit("/", 1)[1])
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body := json.dumps(greeting).encode())))
+            self.end_headers()
+            self.wfile.write(body)
+
+    def post(route, body):
+        with contextlib.closing(http.client.HTTPSConnection(address(cluster, "n1"), context=calling)) as connection:
+            connection.request(
+                "POST", f"/v1/peer/{name}/{route}", json.dumps(body), {"Content-Type": "application/json"}
+            )
+            response = connection.getresponse()
+            return json.loads(response.read()) if response.status == 200 else response.status
+
+    cluster, calls = up(4), []
+    cluster.voters()
+    cluster.kill("n4")
+    cluster.voters()
+    name, (authority, own) = json.loads((cluster.folder / "cluster.json").read_text())["id"], cluster.identity()
+    identity = json.loads((cluster.disk("n4") / "identity").read_text().split("\n", 1)[1])
+    nobody, late = {"index": 0, "members": []}, address(cluster, "n4")
+    greeting = {"address": late, "machine": "n4", "life": 1, "identity": identity, "directory": nobody, "callers": 0}
+    greeting |= {"member": "Absent", "is_damaged": False, "is_able": True, "is_leaving": False}
+    calling, serving = ssl.create_default_context(cafile=authority), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    for tls in calling, serving:
+        tls.load_cert_chain(own)
+    host, port = late.split(":")
+    with http.server.ThreadingHTTPServer((host, int(port)), OlderNode) as server:
+        server.socket = serving.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        rig.until(lambda: calls.count("greet") > 12, "each node to have greeted it a few times")
+        server.shutdown()
+    assert "join" not in calls
+
+    cluster.kill("n1", "n2", "n3")
+    cluster.start("n1")
+    before = rig.until(lambda: etcd(cluster, "n1").get("identity"), "n1")
+    assert "Running" in post("greet", greeting)["member"], "it would take the cluster for dead"
+    assert "later release" in post("join", greeting)["Err"]
+    successor = identity | {"recoveries": 1, "nonce": 1}
+    assert post("bootstrap", {"identity": successor, "directory": nobody, "skips_unreadable": False}) == 422
+    assert etcd(cluster, "n1")["identity"] == before

@@ -1,16 +1,18 @@
 """Faults after which the nodes have all that they need to go on by themselves."""
 
-import pytest
+import os
+import signal
 
 import rig
+import users
 from test_cold_start import archived_job, cut_the_power_between_commits, etcd_that_n3_waits_for
 from test_faults_of_the_store import STORE
-from vouching import all_serve, call, confirmed_jobs, etcd, finish, wait
+from test_users_after_a_recovery import session
+from vouching import address, all_serve, call, confirmed_jobs, etcd, finish, wait
 
 VOTERS = ["n1", "n2", "n3"]
 
 
-@pytest.mark.known_bug("X224", certain=False)
 def test_a_disk_that_has_missed_a_recovery_is_enough_for_the_next(bucket, up):
     cluster = up(4, "--store", STORE)
     cluster.voters()
@@ -29,7 +31,6 @@ def test_a_disk_that_has_missed_a_recovery_is_enough_for_the_next(bucket, up):
     assert wait(lambda: job in (confirmed_jobs(cluster, "n1") or ()), 45), (refusals(), cluster.recover()["recovered"])
 
 
-@pytest.mark.known_bug("X225", certain=False)
 def test_one_voters_lost_key_needs_no_operator_though_another_is_away(up, tmp_path):
     cluster = up(3, "--etcd-program", etcd_that_n3_waits_for(tmp_path))
     job, _ = archived_job(cluster)
@@ -45,3 +46,42 @@ def test_one_voters_lost_key_needs_no_operator_though_another_is_away(up, tmp_pa
     wait(lambda: "gone backwards" in ask(), 60)
     cluster.start("n3")
     assert wait(lambda: job in (confirmed_jobs(cluster, "n2") or ()), 40), ask()
+
+
+def test_a_power_cut_just_after_a_voters_removal_needs_no_operator(bucket, up):
+    cluster = up(4, "--store", STORE)
+    cluster.let_lead_etcd("n1")
+    job = finish(cluster, "n1", "precious")
+    # Its member goes on, and has the removal in its log. The node's own list of the voters stays as it is.
+    os.kill(cluster.pids["n3"], signal.SIGSTOP)
+    cluster.kill("n4")
+    host, port = address(cluster, "n4").split(":")
+    members = lambda: str(cluster.call_etcd("n3", "cluster/member/list", {}).get("members", ""))
+    rig.until(lambda: (listed := members()) and f"{host}:{int(port) + 1}" not in listed, "the removal")
+    cluster.kill(*VOTERS)
+    cluster.wipe("n1", "n2")
+    cluster.start(*VOTERS)
+    all_serve(cluster, job, names=VOTERS)
+
+
+def test_one_machine_from_an_abandoned_recovery_halts_no_cluster(up):
+    cluster = up(4)
+    cluster.voters()
+    cluster.kill(*cluster.pids)
+    # Two recoveries make sure that this side has the greater identity.
+    cluster.start("n3")
+    assert cluster.recover()["recovered"]
+    cluster.kill("n3")
+    cluster.start("n3", "n4")
+    assert cluster.recover()["recovered"]
+    ada = users.add(cluster, "ada")
+    cluster.kill("n3", "n4")
+
+    cluster.start("n1", "n2")
+    assert cluster.recover()["recovered"]
+    bob = users.add(cluster, "bob")
+    rig.until(lambda: session(cluster, "n2", bob) == 200, "that side to work")
+    cluster.start("n3")
+    answers = lambda: {session(cluster, name, token) for name in VOTERS for token in (ada, bob)}
+    rig.until(lambda: answers() == {200}, "the users of both sides")
+    finish(cluster, "n3", "later")

@@ -80,6 +80,9 @@ def test_what_could_not_be_read_during_a_recovery_is_imported_once_it_can(faults
         cluster.start(*cluster.pids)
     all_serve(cluster, job, later)
     assert cluster.fetch(job).tobytes() == labels.tobytes()
+    rig.until(lambda: "ada" in [it["name"] for it in cluster.ask("user", "list")], "her import")
+    assert session(cluster, "n1", token) == 503, "no operator has seen her token yet"
+    cluster.ask("user", "confirm")
     rig.until(lambda: all(session(cluster, name, token) == 200 for name in cluster.pids for token in tokens), "the users to be known")
 
 

@@ -250,6 +250,14 @@ def good_requests_are_served(record, _):
             yield "the program gave up on a submission sooner than it may", entry
 
 
+def no_needless_suspension(record, _):
+    """A store has every revocation, so a recovery from it suspends no token."""
+    for entry in (*record.of("deed"), *record.of("recovery apart")) if record.has_store else ():
+        outcomes = entry["outcomes"] if entry.get("deed") == "recover" else [entry]
+        if any("seamline user confirm" in outcome.get("stderr", "") for outcome in outcomes):
+            yield "a recovery from the store suspended tokens", entry
+
+
 def no_node_panics(record, _):
     yield from (("a log shows a panic", entry) for entry in record.of("log") if "panicked" in entry["line"])
 
@@ -301,6 +309,7 @@ ALWAYS = (
     access.a_job_is_its_submitters,
     access.tokens_hold_until_revoked,
     access.no_token_is_shown,
+    no_needless_suspension,
     no_node_panics,
     something_happened,
 )

@@ -183,3 +183,18 @@ fn is_a_jobs_index(index: &Object) -> Result<bool, InputError> {
     let number = head.split_once(".pieces/").and_then(|(_, rest)| u64::from_str_radix(rest.get(..16)?, 16).ok());
     Ok(number.is_some_and(|number| number % 2 == 1))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // known_bug("O3")
+    #[test]
+    #[should_panic(expected = "a command's map")]
+    fn a_commands_map_is_not_given_to_a_user_whose_stamps_an_earlier_conversion_has_dropped() {
+        let ownership = |row| Ownership::in_rows([Bytes::from(row)].iter(), "ada").remove(&9).unwrap();
+        let commands = UnloggedMap { written: 0, stamp: Some(2), is_a_jobs_index: false };
+        assert!(!commands.is_own(&ownership("stamped 1 9 ada")));
+        assert!(!commands.is_own(&ownership("published 9 ada")), "a command's map is taken for hers");
+    }
+}

@@ -51,7 +51,7 @@ pub enum Obstacle {
 pub struct Converter {
     /// The leader's key has a value that this release cannot read.
     pub found_other_format: Notify,
-    sealer: Sealer,
+    pub sealer: Sealer,
     obstacle: Mutex<Option<Obstacle>>,
 }
 
@@ -135,7 +135,12 @@ async fn attempt(etcd: &Etcd) -> Result<(), Obstacle> {
 
 /// Whether etcd has shut out the nodes of earlier releases, so that none of them holds up the others.
 async fn is_converted(etcd: &Etcd) -> Result<bool, Obstacle> {
-    Ok(Renumbering::find(&Members::answering(etcd).await?).await?.is_some_and(|it| !it.is_needed()))
+    let keys = Members::answering(etcd).await?;
+    Ok(match Renumbering::find(&keys).await? {
+        Some(renumbering) => !renumbering.is_needed(),
+        // A recovery has just started it. No earlier release can have made this node a member.
+        None => etcd.peers.supervisor.state().has_leader() && Conversion::find(&keys).await?.is_none(),
+    })
 }
 
 /// Fails if a node of this cluster at one of these addresses has an earlier release.

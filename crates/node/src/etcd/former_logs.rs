@@ -11,12 +11,14 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use seamline_protocol::{ClusterIdentity, EtcdHealth, Records};
+use seamline_protocol::voters::Log;
+use seamline_protocol::{ClusterIdentity, EtcdHealth, LEADER_KEY, Records};
 use tokio::task::spawn_blocking;
 
 use super::folder::is_set_aside;
 use super::wal::Wal;
 use super::{Etcd, salvage};
+use crate::trust::note_salvaged_log;
 
 /// For how long a member's old data is tried again, since a port or the disk may be taken for a moment.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -67,7 +69,7 @@ pub async fn read_all(etcd: &Etcd, identity: &ClusterIdentity) -> Option<FormerL
 /// A witness's log has all that was confirmed, and so has a store. Any other recovery needs all that survivors have.
 pub fn awaits_unreadable(etcd: &Etcd, identity: &ClusterIdentity) -> bool {
     let is_skipped = etcd.peers.unread.lock().unwrap().skipped_by == Some(identity.nonce);
-    identity.witness.is_none() && etcd.arbiter.is_none() && !is_skipped
+    identity.witness.is_none() && !identity.needs_backup && !is_skipped
 }
 
 /// Whether this node is a survivor of a recovery that is not known to be over.
@@ -94,12 +96,21 @@ pub async fn read(etcd: &Etcd, home: &Path) -> io::Result<Option<FormerLog>> {
         let _ = spawn_blocking(move || std::fs::remove_dir_all(home)).await;
         return Ok(None);
     };
-    Ok(Some(FormerLog { home, records: Records::of_etcd(&values) }))
+    let mut records = Records::of_etcd(&values);
+    // Only the leader's key tells their epoch.
+    if let Some(log) = log_in(data).await.filter(|_| values.iter().any(|(key, _)| key == LEADER_KEY)) {
+        note_salvaged_log(&etcd.converter.sealer, &mut records, log);
+    }
+    Ok(Some(FormerLog { home, records }))
 }
 
 /// The entries of term 1 only name the first members.
 async fn has_had_no_leader(data: PathBuf) -> bool {
-    matches!(spawn_blocking(move || Wal::read(&data)?.log()).await, Ok(Ok(log)) if log.position.last_term <= 1)
+    log_in(data).await.is_some_and(|log| log.position.last_term <= 1)
+}
+
+async fn log_in(data: PathBuf) -> Option<Log> {
+    spawn_blocking(move || Wal::read(&data)?.log()).await.ok()?.ok()
 }
 
 /// Whether the data itself is at fault, so that to wait would gain nothing.

@@ -49,8 +49,15 @@ impl Survey {
 /// Whether every voter's node is among the answers, and yet too few of them run for an election.
 pub fn lacks_quorum_with_all_back(peers: &Peers, answers: &[Greeting]) -> bool {
     let directory = peers.directory();
-    let voters: Option<Vec<&Greeting>> =
-        directory.voters().map(|voter| answers.iter().find(|it| it.address == voter.address)).collect();
+    // A node hears of a removal up to a second later than its member.
+    let logs = Vec::from_iter(answers.iter().filter_map(report));
+    let is_removed =
+        |voter: &Listing| voter.id != 0 && logs.iter().any(|it| it.log().has_removed(voter.id, directory.index));
+    let voters: Option<Vec<&Greeting>> = directory
+        .voters()
+        .filter(|voter| !is_removed(voter))
+        .map(|voter| answers.iter().find(|it| it.address == voter.address))
+        .collect();
     let Some(voters) = voters.filter(|voters| !voters.is_empty()) else { return false };
     let running = voters.iter().filter(|voter| voter.member.is_running()).count();
     let is_believable = voters.len() > 1 || peers.has_company(answers);

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
-use seamline_protocol::{Claim, Epoch, Priority};
+use seamline_protocol::voters::{Log, MemberId, Voters};
+use seamline_protocol::{Claim, ClusterIdentity, Epoch, Priority};
 use serde::{Deserialize, Serialize};
 
 use super::Token;
@@ -18,12 +20,20 @@ impl TokenHash {
     pub(super) fn of(token: &Token) -> TokenHash {
         TokenHash(blake3::hash(token.reveal().as_bytes()).to_string())
     }
+
+    /// Enough to tell it from a cluster's other tokens.
+    fn short(&self) -> &str {
+        self.0.get(..10).unwrap_or(&self.0)
+    }
 }
 
 const NAME_BYTES_MAX: usize = 64;
 
 /// The table is one value in etcd, which must stay well under a megabyte.
 const TOKENS_MAX: usize = 3000;
+
+/// To revoke any name at all would let a misspelt one pass for done.
+const ADVICE_ON_UNKNOWN_NAME: &str = "; if only the machines that a recovery has missed know that user, add the name and then revoke it, which ends their tokens too";
 
 /// What a user may do. Each role may do all that those before it may, but a user sees less than a viewer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
@@ -92,20 +102,41 @@ pub(crate) fn check_user_name(name: &str) -> Result<(), Error> {
     Ok(())
 }
 
-/// One change of the users.
-#[derive(Serialize, Deserialize)]
+/// One change of the users. The first two kinds are those of earlier releases, and count as from before all others.
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(untagged)]
 pub(super) enum Row {
     Given(TokenHash, String, Role, Priority),
     Revoked(TokenHash),
-    /// The eras are its own, and those of the name's revocations that had been heard of.
-    GivenIn(TokenHash, String, Role, Priority, BTreeSet<Era>),
-    /// It also ends the name's tokens that are imported later, unless they were given after more recoveries.
-    RevokedIn(TokenHash, Era),
-    /// An operator's word, after so many recoveries, that no revocation is missing.
-    Confirmed {
-        confirmed_after: u32,
+    /// Last come the eras of the name's revocations that had been heard of, but for those from which its own descends.
+    GivenAt(TokenHash, String, Role, Priority, Moment, BTreeSet<Era>),
+    /// It also ends every token of the name that is not known to be later.
+    RevokedAt(TokenHash, Moment),
+    /// See [`ClusterIdentity::ancestors`].
+    Descent {
+        era: Era,
+        ancestors: BTreeSet<Era>,
     },
+    /// An operator's word that the recovery which began this era has lost no revocation of these [tokens](TokenHash::short).
+    Confirmed {
+        confirmed: Era,
+        tokens: BTreeSet<String>,
+    },
+    /// It is imported together with the rows in that log.
+    Salvaged {
+        era: Era,
+        log: VotersLog,
+    },
+}
+
+/// Where a member's log of etcd ends, the voters as of there, and whose it is.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct VotersLog((u64, u64), Vec<Voters>, MemberId);
+
+impl From<Log> for VotersLog {
+    fn from(Log { member, position, voters, pending, .. }: Log) -> VotersLog {
+        VotersLog((position.last_term, position.last_index), [voters].into_iter().chain(pending).collect(), member)
+    }
 }
 
 /// A cluster's identity in short: the number of its recoveries, and half of its nonce unless that number is 0.
@@ -118,54 +149,86 @@ impl From<Epoch> for Era {
     }
 }
 
-/// The eras that may be later than `era`, or the same.
-fn not_before(era: Era, eras: Option<&BTreeSet<Era>>) -> impl Iterator<Item = &Era> {
-    eras.into_iter().flatten().filter(move |other| other.0 >= era.0)
+/// When a row was made: its era, and a hybrid logical clock in milliseconds, which is beyond that of all known rows of the
+/// name. So a node's own clock matters only between eras that had not heard of each other's rows. An era may go on after
+/// another has been recovered from it, and nothing else could show that.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Moment(Era, u64);
+
+/// What the rows come to.
+#[derive(Default)]
+pub(super) struct Table {
+    users: BTreeMap<TokenHash, User>,
+    /// For each token, the last two fields of [`Row::GivenAt`].
+    given: BTreeMap<TokenHash, (Moment, BTreeSet<Era>)>,
+    /// By name.
+    revocations: BTreeMap<String, BTreeSet<Moment>>,
+    ancestors: BTreeMap<Era, BTreeSet<Era>>,
+    confirmed: BTreeMap<Era, BTreeSet<String>>,
+    logs: BTreeMap<Era, BTreeSet<VotersLog>>,
 }
 
-/// Each token's user, and for each name the eras in which it was revoked. And for each token, the number of
-/// recoveries when it was given. Last, that number when the users were last confirmed.
-#[derive(Default)]
-pub(super) struct Table(BTreeMap<TokenHash, User>, BTreeMap<String, BTreeSet<Era>>, BTreeMap<TokenHash, u32>, u32);
-
 impl FromIterator<Row> for Table {
-    /// If two sides of a recovery gave one token with different rights, it has the lesser.
     fn from_iter<Rows: IntoIterator<Item = Row>>(rows: Rows) -> Table {
-        let Table(mut users, mut revoked_names, mut given_after, mut confirmed) = Table::default();
-        let [mut given, mut revoked] = <[BTreeMap<TokenHash, BTreeSet<Era>>; 2]>::default();
+        let (mut table, mut revoked) = (Table::default(), Vec::new());
         for row in rows {
-            let eras = match &row {
-                Row::Given(..) | Row::Revoked(_) | Row::Confirmed { .. } => [Era::default()].into(),
-                Row::GivenIn(.., eras) => eras.clone(),
-                Row::RevokedIn(_, era) => [*era].into(),
-            };
+            let user = |name, role, priority| User { name, role, priority, revoked: false };
             match row {
-                Row::Given(hash, name, role, priority) | Row::GivenIn(hash, name, role, priority, _) => {
-                    given.entry(hash.clone()).or_default().extend(eras);
-                    let user = users.entry(hash).or_insert(User { name, role, priority, revoked: false });
-                    user.role = user.role.min(role);
-                    user.priority = user.priority.min(priority);
+                Row::Given(hash, name, role, priority) => {
+                    table.give(hash, user(name, role, priority), Default::default())
                 }
-                Row::Revoked(hash) | Row::RevokedIn(hash, _) => revoked.entry(hash).or_default().extend(eras),
-                Row::Confirmed { confirmed_after } => confirmed = confirmed_after.max(confirmed),
+                Row::GivenAt(hash, name, role, priority, at, heard) => {
+                    table.give(hash, user(name, role, priority), (at, heard))
+                }
+                Row::Revoked(hash) => revoked.push((hash, Moment::default())),
+                Row::RevokedAt(hash, at) => revoked.push((hash, at)),
+                Row::Descent { era, ancestors } => table.ancestors.entry(era).or_default().extend(ancestors),
+                Row::Confirmed { confirmed, tokens } => table.confirmed.entry(confirmed).or_default().extend(tokens),
+                Row::Salvaged { era, log } => _ = table.logs.entry(era).or_default().insert(log),
             }
         }
-        for (user, eras) in users.iter().filter_map(|(hash, user)| Some((user, revoked.get(hash)?))) {
-            revoked_names.entry(user.name.clone()).or_default().extend(eras);
+        for (hash, at) in revoked {
+            if let Some(user) = table.users.get_mut(&hash) {
+                user.revoked = true;
+                table.revocations.entry(user.name.clone()).or_default().insert(at);
+            }
         }
-        for ((hash, user), known) in users.iter_mut().zip(given.values()) {
-            let own = known.last().copied().unwrap_or_default();
-            let mut revocations = not_before(own, revoked_names.get(&user.name));
-            user.revoked = revoked.contains_key(hash) || revocations.any(|era| !known.contains(era));
-            given_after.insert(hash.clone(), own.0);
+        let mut users = std::mem::take(&mut table.users);
+        for (user, (Moment(era, time), heard)) in users.values_mut().zip(table.given.values()) {
+            let is_earlier = |it: &Moment| it.1 < *time && (table.descends(*era, it.0) || heard.contains(&it.0));
+            let mut dated = table.revocations_of(&user.name).filter(|it| **it != Moment::default());
+            user.revoked = user.revoked || !dated.all(is_earlier);
         }
-        Table(users, revoked_names, given_after, confirmed)
+        Table { users, ..table }
     }
 }
 
 impl Table {
+    /// If two sides of a recovery gave one token, it has the lesser rights, and counts as given by the earlier.
+    fn give(&mut self, hash: TokenHash, user: User, when: (Moment, BTreeSet<Era>)) {
+        let earliest = self.given.remove(&hash).into_iter().fold(when, Ord::min);
+        self.given.insert(hash.clone(), earliest);
+        let known = self.users.entry(hash).or_insert_with(|| user.clone());
+        (known.role, known.priority) = (known.role.min(user.role), known.priority.min(user.priority));
+    }
+
+    /// Whether an era is the other, or was recovered from it in some steps.
+    fn descends(&self, era: Era, other: Era) -> bool {
+        [era, Era::default()].contains(&other) || self.ancestors.get(&era).is_some_and(|it| it.contains(&other))
+    }
+
+    fn revocations_of(&self, name: &str) -> impl Iterator<Item = &Moment> + use<'_> {
+        self.revocations.get(name).into_iter().flatten()
+    }
+
+    fn next_moment(&self, name: &str, cluster: &ClusterIdentity, clock: Duration) -> Moment {
+        let tokens = self.users.values().zip(self.given.values()).filter(|(user, _)| user.name == name);
+        let known = tokens.map(|(_, (at, _))| at).chain(self.revocations_of(name));
+        Moment(cluster.epoch().into(), known.map(|it| it.1).fold(clock.as_millis() as u64, u64::max) + 1)
+    }
+
     pub fn get(&self, hash: &TokenHash) -> Option<&User> {
-        self.0.get(hash)
+        self.users.get(hash)
     }
 
     pub fn check_not_revoked(&self, hash: &TokenHash) -> Result<(), Error> {
@@ -176,69 +239,99 @@ impl Table {
     }
 
     /// The rows that give a token to a user.
-    pub fn add(&self, hash: &TokenHash, user: &User, era: Era) -> Result<Vec<Row>, Error> {
+    pub fn add(
+        &self,
+        hash: &TokenHash,
+        user: &User,
+        cluster: &ClusterIdentity,
+        clock: Duration,
+    ) -> Result<Vec<Row>, Error> {
         let name = &user.name;
         check_user_name(name)?;
-        if self.0.get(hash) == Some(user) {
+        if self.users.get(hash) == Some(user) {
             return Ok(Vec::new());
         }
-        if self.0.contains_key(hash) {
+        if self.users.contains_key(hash) {
             return Err(Error::Invalid(format!("that key has been used for {name} before; choose another")));
         }
-        if *name == User::first_operator().name || self.0.values().any(|it| it.name == *name && !it.revoked) {
+        if *name == User::first_operator().name || self.users.values().any(|it| it.name == *name && !it.revoked) {
             return Err(Error::Invalid(format!("{name} has a token already; revoke it first, or choose another name")));
         }
-        if self.0.len() >= TOKENS_MAX {
+        if self.users.len() >= TOKENS_MAX {
             return Err(Error::Invalid(format!("{TOKENS_MAX} tokens have been given out; make new credentials")));
         }
-        let eras = not_before(era, self.1.get(name)).copied().chain([era]).collect();
-        let given = Row::GivenIn(hash.clone(), name.clone(), user.role, user.priority, eras);
-        Ok([given].into_iter().chain(user.revoked.then(|| Row::Revoked(hash.clone()))).collect())
+        let at @ Moment(era, _) = self.next_moment(name, cluster, clock);
+        let ancestors = BTreeSet::from_iter(cluster.ancestors.iter().copied().map(Era::from));
+        let is_apart = |other: &Era| !self.descends(era, *other) && !ancestors.contains(other);
+        let heard = self.revocations_of(name).map(|it| it.0).filter(is_apart).collect();
+        let mut rows = vec![Row::GivenAt(hash.clone(), name.clone(), user.role, user.priority, at, heard)];
+        rows.extend(user.revoked.then(|| Row::Revoked(hash.clone())));
+        if !ancestors.is_empty() && !self.ancestors.contains_key(&era) {
+            rows.push(Row::Descent { era, ancestors });
+        }
+        Ok(rows)
     }
 
     /// How many tokens a name has been given, revoked or not.
     pub fn tokens_of(&self, name: &str) -> usize {
-        self.0.values().filter(|user| user.name == name).count()
+        self.users.values().filter(|user| user.name == name).count()
     }
 
-    /// Whether a token waits for an operator, since the recovery with this number may have lost its revocation.
-    pub fn is_suspended(&self, hash: &TokenHash, doubted_recovery: u32) -> bool {
-        let is_earlier = self.2.get(hash) < Some(&doubted_recovery);
-        is_earlier && !self.is_confirmed(doubted_recovery) && self.get(hash).is_some_and(|user| !user.revoked)
+    /// Whether half of an era's last voters have had their logs imported, so that no revocation of its can be missing.
+    fn is_whole(&self, era: Era) -> bool {
+        let logs = || self.logs.get(&era).into_iter().flatten();
+        let has_half = |voters: &Voters| {
+            2 * voters.iter().filter(|&&voter| logs().any(|log| log.2 == voter)).count() >= voters.len().max(1)
+        };
+        logs().max().is_some_and(|newest| newest.1.iter().all(has_half))
     }
 
-    pub fn is_confirmed(&self, doubted_recovery: u32) -> bool {
-        self.3 >= doubted_recovery
+    /// Whether a token waits for an operator, since a recovery may have lost its revocation.
+    pub fn is_suspended(&self, hash: &TokenHash, cluster: &ClusterIdentity) -> bool {
+        let doubted = Era::from(cluster.doubted_epoch());
+        let Some(&(Moment(era, _), _)) = self.given.get(hash) else { return false };
+        let is_confirmed = self.confirmed.get(&doubted).is_some_and(|tokens| tokens.contains(hash.short()));
+        let was_whole =
+            |number| cluster.ancestors.iter().any(|&it| it.recoveries == number && self.is_whole(it.into()));
+        let lacks_nothing = || self.is_whole(era) && (era.0 + 1..doubted.0).all(was_whole);
+        !(self.descends(era, doubted) || is_confirmed || self.users[hash].revoked || lacks_nothing())
     }
 
     /// The names of those who have such a token.
-    pub fn suspended(&self, doubted_recovery: u32) -> BTreeSet<String> {
-        let tokens = self.0.iter().filter(|(hash, _)| self.is_suspended(hash, doubted_recovery));
+    pub fn suspended(&self, cluster: &ClusterIdentity) -> BTreeSet<String> {
+        let tokens = self.users.iter().filter(|(hash, _)| self.is_suspended(hash, cluster));
         tokens.map(|(_, user)| user.name.clone()).collect()
     }
 
+    /// The row that lets those tokens work again, and none that is imported later.
+    pub fn confirm(&self, cluster: &ClusterIdentity) -> Option<Row> {
+        let waiting = self.users.keys().filter(|hash| self.is_suspended(hash, cluster));
+        let tokens: BTreeSet<String> = waiting.map(|hash| hash.short().into()).collect();
+        (!tokens.is_empty()).then(|| Row::Confirmed { confirmed: cluster.doubted_epoch().into(), tokens })
+    }
+
     /// The rows that revoke every token of a name.
-    pub fn revoke(&self, name: &str, era: Era) -> Result<Vec<Row>, Error> {
+    pub fn revoke(&self, name: &str, cluster: &ClusterIdentity, clock: Duration) -> Result<Vec<Row>, Error> {
         if name == User::first_operator().name {
             return Err(Error::Invalid(format!("the token of {name} ends only with the cluster's credentials")));
         }
-        let tokens = || self.0.iter().filter(|(_, user)| user.name == name);
-        let any = tokens().next().ok_or_else(|| Error::NotFound("there is no user of that name".into()))?;
+        let tokens = || self.users.iter().filter(|(_, user)| user.name == name);
+        let any = tokens().next().ok_or_else(|| {
+            let advice = if cluster.doubted_recovery > 0 { ADVICE_ON_UNKNOWN_NAME } else { "" };
+            Error::NotFound(format!("there is no user of that name{advice}"))
+        })?;
+        let at = self.next_moment(name, cluster, clock);
         let mut named: Vec<_> = tokens().filter(|(_, user)| !user.revoked).collect();
-        if named.is_empty() && self.1.get(name).is_none_or(|eras| !eras.contains(&era)) {
+        if named.is_empty() && self.revocations_of(name).all(|earlier| earlier.0 != at.0) {
             named.push(any);
         }
-        // A node that has missed the upgrade reads only the plain row.
-        let rows = |hash: &TokenHash| {
-            [Some(Row::Revoked(hash.clone())), (era.0 > 0).then(|| Row::RevokedIn(hash.clone(), era))]
-        };
-        Ok(named.into_iter().flat_map(|(hash, _)| rows(hash)).flatten().collect())
+        Ok(named.into_iter().map(|(hash, _)| Row::RevokedAt(hash.clone(), at)).collect())
     }
 
     /// Each name once, with its token that is in force if it has one. Two sides of a recovery may each have given it
     /// one, and then the stronger is shown.
     pub fn list(&self) -> Vec<User> {
-        let mut users: Vec<User> = self.0.values().cloned().chain([User::first_operator()]).collect();
+        let mut users: Vec<User> = self.users.values().cloned().chain([User::first_operator()]).collect();
         users.sort_by(|a, b| (&a.name, a.revoked, b.role).cmp(&(&b.name, b.revoked, a.role)));
         users.dedup_by(|a, b| a.name == b.name);
         users
@@ -264,20 +357,104 @@ impl FromStr for Role {
 mod tests {
     use super::*;
 
+    /// The machines that have some identity, and what they know of Eve.
+    #[derive(Clone, Default)]
+    struct Side(ClusterIdentity, Vec<Row>);
+
+    impl Side {
+        fn table(&self) -> Table {
+            let stored = |row| serde_json::from_slice(&serde_json::to_vec(row).unwrap()).unwrap();
+            self.1.iter().rev().map(stored).collect()
+        }
+
+        fn recovered(&self, nonce: u64) -> Side {
+            Side(self.0.successor(nonce, Vec::new()), self.1.clone())
+        }
+
+        fn with(&self, rows: &[Row]) -> Side {
+            Side(self.0.clone(), [&self.1, rows].concat())
+        }
+
+        fn give(&self, token: &str, second: u64) -> Side {
+            let (eve, clock) = (User { name: "eve".into(), ..User::first_operator() }, Duration::from_secs(second));
+            self.with(&self.table().add(&TokenHash(token.into()), &eve, &self.0, clock).unwrap())
+        }
+
+        fn revoke(&self, second: u64) -> Side {
+            self.with(&self.table().revoke("eve", &self.0, Duration::from_secs(second)).unwrap())
+        }
+
+        fn doubted(&self, nonce: u64) -> Side {
+            let Side(identity, rows) = self.recovered(nonce);
+            Side(ClusterIdentity { doubted_recovery: identity.recoveries, ..identity }, rows)
+        }
+
+        fn confirm(&self) -> Side {
+            self.with(self.table().confirm(&self.0).as_slice())
+        }
+
+        fn suspends(&self, token: &str) -> bool {
+            self.table().is_suspended(&TokenHash(token.into()), &self.0)
+        }
+
+        fn admits(&self, token: &str) -> bool {
+            !self.table().get(&TokenHash(token.into())).unwrap().revoked
+        }
+    }
+
     #[test]
     fn a_revocation_ends_the_tokens_that_a_recovery_had_lost_and_no_later_ones() {
-        let hash = |text: &str| TokenHash(text.into());
-        let eve = User { name: "eve".into(), ..User::first_operator() };
-        let give = |text, era| Table::default().add(&hash(text), &eve, era).unwrap();
-        let known = || give("first", Era::default()).into_iter().chain([Row::Revoked(hash("first"))]);
-        let revoked = || known().chain(Table::from_iter(known()).revoke("eve", Era(1, 5)).unwrap());
-        let others = [("lost", Era::default()), ("rival", Era(1, 9)), ("later", Era(1, 5)), ("latest", Era(2, 1))];
-        let informed = Table::from_iter(revoked()).add(&hash("informed"), &eve, Era(1, 9)).unwrap();
-        let table: Table =
-            revoked().chain(informed).chain(others.into_iter().flat_map(|(it, era)| give(it, era))).collect();
-        let is_revoked = |it| table.get(&hash(it)).unwrap().revoked;
-        assert_eq!(["first", "lost", "rival"].map(is_revoked), [true; 3]);
-        assert_eq!(["later", "latest", "informed"].map(is_revoked), [false; 3]);
+        let first = Side::default().give("first", 1).revoke(2);
+        let revoked = first.recovered(5).revoke(10);
+        assert!(!revoked.admits("first"));
+        // Whatever their clocks say.
+        for second in [3, 20] {
+            let stands = |side: &Side| revoked.with(&side.give("next", second).1).admits("next");
+            let rival = first.recovered(9);
+            assert_eq!([&first, &rival, &rival.recovered(1)].map(stands), [false; 3]);
+            assert_eq!([&revoked, &revoked.recovered(1), &rival.with(&revoked.1)].map(stands), [true; 3]);
+        }
+    }
+
+    #[test]
+    fn a_revocation_on_the_missing_machines_ends_a_new_token_only_if_they_went_on() {
+        let new = Side::default();
+        for missing in [new.give("first", 1), new.recovered(4).give("first", 1)] {
+            let survivors = missing.recovered(5).recovered(6).revoke(10).give("next", 11);
+            assert!(survivors.with(&missing.revoke(2).1).admits("next"));
+            assert!(!survivors.with(&missing.revoke(12).1).admits("next"));
+        }
+    }
+
+    #[test]
+    fn a_token_that_an_earlier_release_has_replaced_does_not_end_its_successor() {
+        let given = |token: &str| Row::Given(TokenHash(token.into()), "eve".into(), Role::User, Priority::Normal);
+        let old = Side::default().with(&[given("first"), Row::Revoked(TokenHash("first".into())), given("next")]);
+        assert!(!old.admits("first") && old.admits("next") && !old.revoke(0).admits("next"));
+    }
+
+    #[test]
+    fn nothing_from_another_branch_lifts_a_suspension() {
+        let first = Side::default().give("first", 1);
+        let (own, rival) = (first.doubted(5), first.doubted(9).confirm());
+        assert!(own.with(&rival.1).suspends("first") && !own.confirm().suspends("first"));
+        assert!(own.with(&rival.recovered(1).revoke(2).give("next", 3).1).suspends("next"));
+        assert!(!own.recovered(1).revoke(2).give("next", 3).suspends("next"));
+    }
+
+    #[test]
+    fn a_token_that_comes_after_the_confirmation_waits_until_half_of_the_last_voters_are_back() {
+        let log = |member, end, voters: &[MemberId]| {
+            let log = VotersLog((1, end), vec![voters.iter().copied().collect()], member);
+            [Row::Salvaged { era: Era::default(), log }]
+        };
+        let late = |side: Side| side.confirm().with(&Side::default().give("eve", 1).1);
+        let stale =
+            late(Side::default().doubted(5)).with(&log(5, 10, &[1, 2, 3, 4, 5])).with(&log(4, 20, &[1, 2, 3, 4]));
+        let one = stale.with(&log(3, 30, &[1, 2, 3]));
+        let two = one.with(&log(2, 31, &[1, 2, 3]));
+        assert_eq!([&stale, &one, &two, &one.confirm()].map(|it| it.suspends("eve")), [true, true, false, false]);
+        assert!(two.doubted(6).suspends("eve"), "she may have been revoked after the first recovery");
     }
 
     /// S42.
@@ -288,7 +465,11 @@ mod tests {
             let url = reqwest::Url::parse(&format!("https://node/v1/users/{name}")).unwrap();
             let survives = url.path_segments().unwrap().next_back() == Some(name) && !name.contains('%');
             let user = User { name: name.into(), ..User::first_operator() };
-            assert_eq!(Table::default().add(&hash, &user, Era::default()).is_ok(), survives, "{name}");
+            assert_eq!(
+                Table::default().add(&hash, &user, &Default::default(), Duration::ZERO).is_ok(),
+                survives,
+                "{name}"
+            );
         }
     }
 }

@@ -15,12 +15,15 @@ use serde::{Deserialize, Serialize};
 
 use super::backup::Backup;
 use super::watermark::{Terms, Watermark};
-use crate::api::ClusterIdentity;
+use crate::api::{Address, ClusterIdentity};
 use crate::codec::hash64;
 use crate::codec::tagged::{decode, encode};
 
 /// A checksum and the content follow this. The first format was the bare content, which no text can be taken for.
-const FORMAT: &[u8] = b"arbiter 2\n";
+const FORMAT: &[u8] = b"arbiter 7\n";
+
+/// It is read in the same way. The nodes that wrote it must not recover from a backup of which they would drop a part.
+const FORMAT_OF_DISK_6: &[u8] = b"arbiter 2\n";
 
 /// Every transaction of etcd's carries them.
 const RESTORED_EPOCHS_MAX: usize = 8;
@@ -59,6 +62,9 @@ pub struct Attested {
     /// What a node without a disk knows its cluster by. Earlier releases have left none.
     #[serde(default)]
     pub owner: Option<String>,
+    /// A few of the [survivors](ClusterIdentity::survivors) on which this identity was founded.
+    #[serde(default)]
+    pub founders: Vec<Address>,
 }
 
 impl Attested {
@@ -70,6 +76,11 @@ impl Attested {
     /// Whether it has all that was confirmed. One that an unfinished recovery has made does not.
     pub fn is_whole(&self) -> bool {
         self.backups.iter().any(|backup| !backup.is_partial)
+    }
+
+    /// Whether a later identity has gone on without this backup, as one does that is recovered without the store.
+    pub fn is_unread_by(&self, later: &ClusterIdentity) -> bool {
+        self.is_whole() && later.succeeds(&self.cluster) && !later.needs_backup && later.store_id.is_none()
     }
 
     /// Ties the identity of a recovery to this store, and notes what it will get from there.
@@ -89,7 +100,9 @@ impl Attested {
 
     /// `None` if the object is damaged.
     pub fn open(object: &[u8]) -> Option<Attested> {
-        let Some(sealed) = object.strip_prefix(FORMAT) else { return decode(object) };
+        let Some(sealed) = object.strip_prefix(FORMAT).or(object.strip_prefix(FORMAT_OF_DISK_6)) else {
+            return decode(object);
+        };
         let (checksum, content) = sealed.split_first_chunk()?;
         (*checksum == hash64(&[content]).to_le_bytes()).then(|| decode(content))?
     }
@@ -150,6 +163,8 @@ impl Attestation {
         let is_ours = last.cluster.nonce == cluster.nonce;
         if last.cluster.succeeds(cluster) {
             refused(format!("the store says that the cluster has been recovered elsewhere, as {}", last.cluster))
+        } else if !self.is_recovering && last.is_unread_by(cluster) {
+            refused("the store has a backup that the last recovery went on without".into())
         } else if is_ours && last.watermark == *watermark && !last.backups.is_empty() {
             // A deposed leader gets here too, and the chunks of its own backup may be gone.
             if last.owner == *owner {
@@ -165,10 +180,9 @@ impl Attestation {
     }
 
     fn write(&self, mut backups: Vec<Backup>) -> ArbiterStep {
-        let Attested { cluster, watermark, backups: own, store, owner } = self.attested.clone();
-        backups.retain(|backup| self.is_recovering && backup.name.epoch != cluster.epoch());
-        backups.extend(own);
-        let attested = Attested { cluster, watermark, backups, store, owner };
+        backups.retain(|backup| self.is_recovering && backup.name.epoch != self.cluster().epoch());
+        let mut attested = self.attested.clone();
+        attested.backups.splice(..0, backups);
         ArbiterStep::Write(attested.seal(), Ruling::Accepted(attested))
     }
 }
@@ -191,7 +205,14 @@ mod tests {
             chunks: Vec::new(),
             is_partial: false,
         }];
-        let attested = Attested { cluster: cluster.clone(), watermark, backups, store: Some(7), owner: None };
+        let attested = Attested {
+            cluster: cluster.clone(),
+            watermark,
+            backups,
+            store: Some(7),
+            owner: None,
+            founders: Vec::new(),
+        };
         Attestation { attested, terms, is_recovering: true, backup_bytes: 0 }
     }
 

@@ -87,12 +87,7 @@ impl Recover {
         let RecoveryView { jobs, users_version, unread, suspended_users } = client.recovery().map_err(|why| {
             Failure::Failed(format!("the cluster has its new etcd, but its jobs cannot be listed yet: {why}"))
         })?;
-        if suspended_users.is_empty() {
-            // There is nobody to check. Users who are imported later would otherwise wait, unknown to the operator.
-            if let Err(why) = client.confirm_users() {
-                note(format!("Run `seamline user confirm`, which has failed just now: {why}"));
-            }
-        } else {
+        if !suspended_users.is_empty() {
             note(format!(
                 "The survivors may have missed a revocation, so the tokens of {} are suspended. Revoke those who should \
                  have none, and then run `seamline user confirm`.",

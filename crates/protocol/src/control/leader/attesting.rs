@@ -15,6 +15,9 @@ use crate::runtime::context::Context;
 use crate::runtime::driver::Output;
 use crate::runtime::store::StoreOutcome;
 
+/// Every write of the arbiter carries them.
+const FOUNDERS_MAX: usize = 5;
+
 /// Keeps the arbiter at the watermark that etcd has, with one request at a time. Without a store it does nothing.
 ///
 /// An accepted request is also a lease, for one failure timeout from when it was sent. A recovery outwaits the old
@@ -121,7 +124,9 @@ impl Attester {
         let Some((leadership, terms)) = &self.due else { return };
         let (cluster, watermark) = (leadership.cluster.clone(), leadership.watermark);
         let Some(backup) = self.writer.backup(watermark.serial, leadership.recovering) else { return };
-        let attested = Attested { cluster, watermark, backups: vec![backup], store: cx.store.id, owner: None };
+        let founders = cx.identity.iter().flat_map(|it| &it.survivors).take(FOUNDERS_MAX).cloned().collect();
+        let attested =
+            Attested { cluster, watermark, backups: vec![backup], store: cx.store.id, owner: None, founders };
         let attestation = Attestation {
             attested,
             terms: terms.clone(),

@@ -136,10 +136,11 @@ def test_the_logs_of_a_recovery_that_was_cut_short_vouch_for_no_token(up):
     cluster.kill("n3")
     users.revoke(cluster, "eve")
     cluster.kill("n1", "n2")
+    cluster.start("n2", "n3")
+    rig.until(lambda: cluster.log_of("n2").count("the cluster's identity is") == 2, "n2 to have read its disk")
     # A former log that gives errors keeps n2 from importing anything.
     (loop := cluster.disk("n2") / "etcd/0123456789abcdef/data").parent.mkdir()
     loop.symlink_to(loop)
-    cluster.start("n2", "n3")
     first = jobs.run("cluster", "recover", cluster.folder, timeout=rig.HANG_SECONDS)
     assert first.returncode == 1 and "cannot be read" in first.stderr
     cluster.kill("n2")

@@ -80,6 +80,25 @@ def test_weights_refuse_a_network_in_which_one_class_is_replaced():
     assert len({run("label", *model, *options)["digest"] for model in sound}) == 1
 
 
+def test_weights_for_one_band_refuse_that_of_another_class():
+    truth, logits, _ = land(side=64, classes=2)
+
+    def named(name):
+        with rasterio.open(write(f"{name}.tif", logits[1:] - logits[:1]), "r+") as file:
+            file.descriptions = [name]
+        return f"{name}.tif"
+
+    scene = (named("water_prob"), "--annotations", write("truth.tif", truth))
+    run("learn", *scene, "--scores", "logits", "-o", "weights.json")
+    options = ("--weights", "weights.json", "-o", "map.npy", "--overwrite")
+    for name in "building", "building_prob", "no_water":
+        assert f'"{name}"' in refusal("label", named(name), *options)
+    Path("legend.json").write_text(json.dumps({"classes": [{"name": "terre"}, {"name": "eau"}]}))
+    sound = [[named(it)] for it in ("Water", "p_water", "water 2024-05-01", "Band 1", "probability")]
+    sound += [named("eau"), "--legend", "legend.json"], ["building.tif", "--trust-input"]
+    assert len({run("label", *model, *options)["digest"] for model in sound}) == 1
+
+
 @pytest.mark.parametrize("ending", ["geojson", "gpkg", "dbf"])
 def test_polygons_that_were_edited_after_their_raster_are_not_passed_over(ending):
     write_scenes("features", lambda image: image, lambda image: image)

@@ -51,6 +51,19 @@ def test_nor_is_the_second_of_two_classes(tmp_path):
     assert "called alpha" in refusal(tmp_path, tmp_path / "a.tif", scores="probabilities")
 
 
+@pytest.mark.parametrize("kind, certain", [("uint8", 255), ("uint8", 1), ("float32", 1)])
+def test_the_second_of_two_hard_classes_is_not_taken_for_a_mask(tmp_path, kind, certain):
+    model = write(tmp_path / "a.tif", (certain * np.array([HARD[0], ~HARD[0]])).astype(kind), alpha="YES")
+    mended = follow(refusal(tmp_path, model, scores="probabilities"), tmp_path / "plain.tif")
+    assert label(tmp_path, mended, scores="probabilities").shows(~HARD[0])
+
+
+@pytest.mark.parametrize("fill", [0, 255])
+def test_one_hard_class_keeps_its_true_alpha(tmp_path, fill):
+    model = write(tmp_path / "a.tif", np.uint8([np.where(HOLES, fill, 255 * HARD[0]), 255 * ~HOLES]), alpha="YES")
+    assert label(tmp_path, model, scores="probabilities").shows(np.where(HOLES, 255, HARD[0]))
+
+
 def test_nor_is_the_infrared_of_features_or_of_a_guide(tmp_path):
     image = write(tmp_path / "scene/features.tif", 1000 + 100 * FOUR, **TAGGED)
     write(tmp_path / "scene/annotations.tif", np.uint8([TRUTH % 4]))

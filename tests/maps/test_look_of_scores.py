@@ -218,6 +218,33 @@ def test_bytes_that_could_be_percent_are_labeled_once_their_scale_is_known(tmp_p
         assert label(tmp_path, follow(why, tmp_path / "scaled.tif"), **how).shows(values[0] > 127)
 
 
+PERCENT = {
+    "sure": 100 * PROBABILITIES[1:2],
+    "hard": 100 * HARD[1:2],
+    "never sure": 70 * PROBABILITIES[1:2],
+}
+
+
+@pytest.mark.parametrize("stray", [101, 120, 200, 250])
+@pytest.mark.parametrize("name", PERCENT)
+def test_a_stray_byte_does_not_make_percent_pass_for_bytes(tmp_path, name, stray):
+    """The sample begins in the middle, and there meets nothing else."""
+    values = in_a_corner(np.uint8(PERCENT[name]), 1000)
+    values[0, 600, 600] = stray
+    assert "0.01" in refusal(tmp_path, write(tmp_path / "a.tif", values), scores="probabilities")
+
+
+def test_flags_over_a_large_area_do_not_make_percent_pass_for_bytes(tmp_path):
+    values = np.uint8(np.where(HOLES, 200 + 10 * TRUTH, 101 * NOISE[:1]))
+    assert "percent" in refusal(tmp_path, write(tmp_path / "a.tif", values), scores="probabilities")
+
+
+@pytest.mark.parametrize("voters", [3, 5, 8, 10, 16, 50])
+def test_the_few_values_of_a_vote_are_no_flags(tmp_path, voters):
+    values = np.uint8(255 * np.round(voters * NOISE[:1] ** 3) / voters)
+    assert label(tmp_path, write(tmp_path / "a.tif", values), scores="probabilities").shows(values[0] > 127)
+
+
 def test_bytes_that_have_two_meanings_are_refused(tmp_path):
     """Each pair has the same bytes and different right maps, so no reader can tell them apart."""
     chance, classes = 0.05 + 0.55 * HARD[1:2], 2 + HARD[1:2]

@@ -101,7 +101,7 @@ def test_a_rare_class_in_bytes_is_labeled(tmp_path, side):
     assert np.count_nonzero(result.labels) == 1600
 
 
-@pytest.mark.parametrize("columns", [20, pytest.param(0, marks=pytest.mark.known_bug("Z14"))], ids=["control", "empty"])
+@pytest.mark.parametrize("columns", [20, 0], ids=["control", "empty"])
 def test_a_scene_without_the_class_is_learned_from_beside_others(tmp_path, columns):
     for name, width in ("a", 30), ("b", columns):
         truth = np.zeros((1, 64, 64), np.uint8)
@@ -110,6 +110,16 @@ def test_a_scene_without_the_class_is_learned_from_beside_others(tmp_path, colum
         write(tmp_path / "scenes" / name / "features.tif", np.uint8(255 / (1 + np.exp(-logits))))
         write(tmp_path / "scenes" / name / "annotations.tif", truth)
     seamline.learn(tmp_path / "scenes", tmp_path / "weights.json", labels=2, scores="probabilities", threads=2)
+
+
+def test_scenes_of_which_none_shows_its_scale_are_refused(tmp_path):
+    truth = np.uint8(np.arange(64) < 30) * np.ones((1, 64, 1), np.uint8)
+    for name in "ab":
+        noise = np.random.default_rng(0).integers(20, size=truth.shape, dtype=np.uint8)
+        write(tmp_path / "scenes" / name / "features.tif", 50 * truth + noise)
+        write(tmp_path / "scenes" / name / "annotations.tif", truth)
+    with pytest.raises(seamline.BadInput, match="state its scale"):
+        seamline.learn(tmp_path / "scenes", labels=2, scores="probabilities", threads=2)
 
 
 FLAT = {

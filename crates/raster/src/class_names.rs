@@ -56,6 +56,19 @@ pub(crate) fn spellings(bands: &[String]) -> Vec<BTreeSet<String>> {
     bands.iter().zip(&words).map(of_band).collect()
 }
 
+/// The class that a single band of scores is called after, if any: its name without a date, and without the words that
+/// would suit any class.
+pub(crate) fn subject(band: &str) -> Option<String> {
+    const OF_ANY_CLASS: &str = "band class confidence gray layer logit logits mask of output p pred prediction prob proba \
+                                probabilities probability probs score scores sigmoid";
+    let name = folded(band);
+    let words = || name.split(SEPARATORS).filter(|word| !OF_ANY_CLASS.split(' ').any(|it| it == *word));
+    let digits = |word: &str| word.bytes().filter(u8::is_ascii_digit).count();
+    let has_a_date = words().any(|word| digits(word) >= 4);
+    let subject: String = words().filter(|word| !has_a_date || 2 * digits(word) <= word.len()).collect();
+    subject.contains(char::is_alphabetic).then_some(subject)
+}
+
 impl FromIterator<(u16, String)> for ClassNames {
     fn from_iter<I: IntoIterator<Item = (u16, String)>>(classes: I) -> ClassNames {
         ClassNames(classes.into_iter().filter(|(_, name)| !name.trim().is_empty()).collect())

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::class_names::{ClassNames, plain, spellings};
 use crate::model::network::{self, Filter, Network};
+use crate::read::Scrutiny;
 use crate::{BandOrder, Inputs, Legend, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
@@ -223,7 +224,7 @@ impl FeatureFiles {
         let place = parse(name)?;
         let mut guide = guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?;
         if crate::is_raster(name) {
-            return FeatureFiles::new(ImageFile::describe(&place)?, guide, reading);
+            return FeatureFiles::new(ImageFile::describe(&place)?, guide, reading, Scrutiny::Alone);
         }
         let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
         let folder = parse(&seamline_io::full_path(name, fix)?)?;
@@ -232,7 +233,7 @@ impl FeatureFiles {
         if guide.is_none() {
             guide = ImageFile::find(&folder, "guide")?;
         }
-        FeatureFiles::new(features, guide, reading)
+        FeatureFiles::new(features, guide, reading, Scrutiny::Alone)
     }
 
     /// All that they consist of.
@@ -249,8 +250,9 @@ impl FeatureFiles {
     /// unless their legend has the new name there.
     pub fn check_same_classes(&self, learned: &BandOrder, legend: &Legend) -> Result<(), InputError> {
         let names = if self.scores.is_some() { self.features.band_names() } else { &[] };
-        let is_new =
-            |&band: &usize| !legend.names().nth(band).is_some_and(|it| spellings(names)[band].contains(&plain(it)));
+        // A single band is that of the second class.
+        let class = |band: usize| legend.names().nth(band + usize::from(names.len() == 1));
+        let is_new = |&band: &usize| !class(band).is_some_and(|it| spellings(names)[band].contains(&plain(it)));
         let Some(band) = learned.replaced(names).into_iter().find(is_new) else { return Ok(()) };
         Err(InputError::Invalid(format!(
             "band {} of {} is called {:?}, but the weights were learned from another class there; learn again from \
@@ -294,7 +296,12 @@ impl FeatureFiles {
         self.filter.map_or(0, |_| Filter::reading_bytes(labels, guide_bands))
     }
 
-    fn new(features: ImageFile, guide: Option<ImageFile>, reading: FeatureReading) -> Result<FeatureFiles, InputError> {
+    fn new(
+        features: ImageFile,
+        guide: Option<ImageFile>,
+        reading: FeatureReading,
+        scrutiny: Scrutiny,
+    ) -> Result<FeatureFiles, InputError> {
         if let ImageFile::Array(array) = &features {
             array.check_has_bands()?;
         }
@@ -311,7 +318,8 @@ impl FeatureFiles {
             ImageFile::Raster(raster) => *raster,
             ImageFile::Array(array) => Raster::of_array(&array)?,
         };
-        let features = ImageFile::Raster(kind.take(scores, None, reading.is_trusted)?.into());
+        let scrutiny = if reading.is_trusted { Scrutiny::Trusted } else { scrutiny };
+        let features = ImageFile::Raster(kind.take_with(scores, None, scrutiny)?.into());
         let filter = match &guide {
             Some(guide) if is_filtered && features.open()?.bands() <= network::FEW_LABELS => {
                 Filter::describe(&*guide.open()?)?
@@ -354,7 +362,15 @@ impl SceneFiles {
         }
         let mut orders = Default::default();
         scenes.iter().try_for_each(|scene| scene.image.check_band_orders(&mut orders))?;
-        Ok(SceneFiles { place, scenes, codes })
+        SceneFiles { place, scenes, codes }.with_one_scale(reading)
+    }
+
+    /// A scene may lack the class whose high bytes show the scale of its probabilities.
+    fn with_one_scale(self, reading: FeatureReading) -> Result<SceneFiles, InputError> {
+        if !reading.is_trusted && reading.scores.is_some_and(|it| it.kind == ScoreKind::Probabilities) {
+            Raster::check_shared_scale(self.images().filter_map(|it| it.features.raster()))?;
+        }
+        Ok(self)
     }
 
     /// Checks the one scene that a mosaic, its guide and annotations anywhere on it make.
@@ -367,7 +383,7 @@ impl SceneFiles {
         let (place, guide) =
             (Place::parse(mosaic).map_err(InputError::Invalid)?, guide.map(ImageFile::named).transpose()?);
         let scene = Annotated::new(&place, ImageFile::named(mosaic)?, guide, ImageFile::named(annotations)?, reading)?;
-        Ok(SceneFiles { place, scenes: vec![scene], codes })
+        SceneFiles { place, scenes: vec![scene], codes }.with_one_scale(reading)
     }
 
     /// Refuses annotations that give a class another code than these names do, or than other annotations.
@@ -427,7 +443,8 @@ impl Annotated {
         annotations: ImageFile,
         reading: FeatureReading,
     ) -> Result<Annotated, InputError> {
-        let FeatureFiles { features, guide, scores, filter } = FeatureFiles::new(features, guide, reading)?;
+        let FeatureFiles { features, guide, scores, filter } =
+            FeatureFiles::new(features, guide, reading, Scrutiny::AmongScenes)?;
         let annotations = annotations.laid_on(&features)?;
         let image = FeatureFiles {
             features: features.without_georef(),

@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::network::ScoreRecipe;
 use self::network::{Filter, Network};
-use crate::read::{STRIPE_BYTES, TILE_SIDE};
+use crate::read::{STRIPE_BYTES, Scrutiny, TILE_SIDE};
 use crate::{Legend, Raster};
 pub use area::Area;
 pub use calibration::Calibration;
@@ -101,8 +101,17 @@ impl ScoreKind {
     /// Settles which of a raster's bands are classes and which of its pixels are holes, if it holds such scores. Unless it
     /// `is_trusted`, it is refused if it looks like something else. A `window` that is to be solved is looked at first.
     pub fn take(self, raster: Raster, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+        self.take_with(raster, window, if is_trusted { Scrutiny::Trusted } else { Scrutiny::Alone })
+    }
+
+    pub(crate) fn take_with(
+        self,
+        raster: Raster,
+        window: Option<Rect>,
+        scrutiny: Scrutiny,
+    ) -> Result<Raster, InputError> {
         self.check_bands(&raster)?;
-        raster.into_scores(self == ScoreKind::Logits, window, is_trusted)
+        raster.into_scores(self == ScoreKind::Logits, window, scrutiny)
     }
 
     fn check_bands(self, raster: &Raster) -> Result<(), InputError> {

@@ -84,7 +84,8 @@ impl Mistake {
                 format!("make a plain band of it{}", translate(&format!("-colorinterp gray{}", ",undefined".repeat(bands)))),
             ),
             Mistake::NoScale => (
-                "its one band of bytes stays below 101, so it may be out of 100 or out of 255, or hold codes".into(),
+                "its one band of bytes stays below 101 as far as it was read, but for any stray pixels, so it may be out \
+                 of 100 or out of 255, or hold codes".into(),
                 format!("state its scale, 0.01 or else 1/255{}", translate("-a_scale 0.003921568")),
             ),
             Mistake::AlphaAsClass => {

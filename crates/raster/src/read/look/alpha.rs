@@ -5,7 +5,7 @@ use seamline_model::{InputError, Pixels};
 use super::scores::{extremes, total_of};
 use super::{Mistake, Tally, Verdict};
 use crate::read::{Raster, STRIPE_BYTES, TILE_SIDE};
-use crate::rects;
+use crate::{Nodata, rects};
 
 /// What GDAL stores in an alpha band where there is data.
 const OPAQUE: [f32; 3] = [255.0, 32767.0, 65535.0];
@@ -114,12 +114,15 @@ struct Mask {
     clear: u64,
     /// Those of them whose data is a whole distribution, and its total.
     clear_over_classes: (u64, f32),
+    /// Those that hold one value other than 0 in all bands, as no two classes that are certain do.
+    level: u64,
 }
 
 impl Mask {
-    fn add(&mut self, pixel: &[f32]) {
+    fn add(&mut self, pixel: &[f32], nodata: Nodata) {
         let &[ref others @ .., last] = pixel else { return };
         if pixel.iter().any(|it| it.is_nan()) || others.iter().all(|&it| it == last) {
+            self.level += u64::from(pixel[0] == last && last != 0.0 && !nodata.has_value(last));
             return;
         }
         // Floats may be opaque at 1, and integers have any number of bits.
@@ -129,7 +132,7 @@ impl Mask {
         let is_rounding = |&it: &f32| if last == 1.0 { it.abs() < 0.01 } else { it == 0.0 || it == 1.0 };
         if last == 0.0 {
             self.clear += 1;
-            if let Some(total) = total_of(others).filter(|_| others.len() > 1) {
+            if let Some(total) = total_of(others) {
                 self.clear_over_classes = (self.clear_over_classes.0 + 1, total);
             }
         } else if !is_opaque {
@@ -142,10 +145,12 @@ impl Mask {
         }
     }
 
-    fn is_a_band(&self) -> bool {
+    fn is_a_band(&self, others: usize) -> bool {
         let ((alone, certain), (whole, total)) = (self.alone, self.clear_over_classes);
         let is_a_hard_class = self.opaque == 0 && 10 * whole > 9 * self.clear && (alone == 0 || certain == total);
-        is_a_hard_class || self.sharing > self.opaque || self.between > self.opaque + alone
+        // One band may be certain by itself wherever it has data.
+        let may_be_one_class = others == 1 && self.level > 0;
+        (is_a_hard_class && !may_be_one_class) || self.sharing > self.opaque || self.between > self.opaque + alone
     }
 }
 
@@ -156,18 +161,18 @@ pub(super) fn of_mask(raster: &Raster) -> Result<Verdict, InputError> {
         return Ok(Verdict::Sound);
     }
     let (image, mut pixels, mut mask) = (raster.opened()?, Pixels::default(), Mask::default());
-    let bands = raster.header.bands + 1;
+    let (bands, nodata) = (raster.header.bands + 1, image.source.values.nodata());
     let rows = (STRIPE_BYTES / (TILE_SIDE * bands * size_of::<f32>())).max(1);
     let _reservation = raster.reserve_for_sample(2 * rows * TILE_SIDE)?;
     for square in raster.squares_of(raster.header.extent()) {
         for stripe in rects::parts(square, rows, raster.header.extent().width) {
             if image.source.values.read_with_alpha(stripe, &mut pixels)? {
-                pixels.values.chunks_exact(bands).for_each(|pixel| mask.add(pixel));
+                pixels.values.chunks_exact(bands).for_each(|pixel| mask.add(pixel, nodata));
             }
         }
         if mask.opaque > TILE_SIDE as u64 + 9 * mask.between {
             break;
         }
     }
-    Ok(if mask.is_a_band() { Verdict::Mistaken(Mistake::BandAsAlpha) } else { Verdict::Sound })
+    Ok(if mask.is_a_band(bands - 1) { Verdict::Mistaken(Mistake::BandAsAlpha) } else { Verdict::Sound })
 }

@@ -20,6 +20,15 @@ use layout::StaleRange;
 use sample::{Tally, Verdict};
 use scores::{LogitsOfClasses, OneByte, OneLogit, ProbabilitiesOfClasses, UndeclaredNodata};
 
+/// How closely a network's scores are looked at.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Scrutiny {
+    Trusted,
+    /// Other scenes may show what one band of low bytes is out of. See [`Raster::check_shared_scale`].
+    AmongScenes,
+    Alone,
+}
+
 impl Raster {
     /// This raster as a guide or as features. Where an RGBA image is clear, it has no data.
     pub fn into_image(self) -> Result<Raster, InputError> {
@@ -70,19 +79,20 @@ impl Raster {
         self,
         are_logits: bool,
         window: Option<Rect>,
-        is_trusted: bool,
+        scrutiny: Scrutiny,
     ) -> Result<Raster, InputError> {
         let blank = match are_logits {
             _ if self.header.bands == 1 => None,
             true => (self.header.has_holes && !self.header.is_whole).then_some(Blank::MinusInfinity),
             // No label would be left for such a hole, so the job would be refused.
-            false if is_trusted && self.header.bands == LABELS_MAX => None,
+            false if scrutiny == Scrutiny::Trusted && self.header.bands == LABELS_MAX => None,
             false => Some(Blank::Zero),
         };
-        self.viewed(View { blank, ..View::default() }).look_at_scores(are_logits, window, is_trusted)
+        self.viewed(View { blank, ..View::default() }).look_at_scores(are_logits, window, scrutiny)
     }
 
-    fn look_at_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+    fn look_at_scores(self, are_logits: bool, window: Option<Rect>, scrutiny: Scrutiny) -> Result<Raster, InputError> {
+        let is_trusted = scrutiny == Scrutiny::Trusted;
         let (image, mut last) = (self.opened()?, LastBand::default());
         let (header, is_called_alpha) = (&self.header, image.source.values.has_doubtful_alpha());
         let mut by_kind: Box<dyn Tally> = match (are_logits, header.bands) {
@@ -104,13 +114,16 @@ impl Raster {
         };
         if is_called_alpha && last.follows_all_classes() {
             let masked = self.viewed(View { alpha: Some(AlphaBand::Mask), ..View::default() });
-            return masked.look_at_scores(are_logits, window, is_trusted);
+            return masked.look_at_scores(are_logits, window, scrutiny);
         }
-        if !is_seen_whole && matches!(by_kind.verdict(), Verdict::Mistaken(Mistake::NoScale | Mistake::ZerosAndOnes)) {
+        let lacks_scale = by_kind.verdict().lacks_scale();
+        let is_left_to_others = lacks_scale && scrutiny == Scrutiny::AmongScenes && !header.doubts.may_hold_codes;
+        if lacks_scale && !is_seen_whole && !is_left_to_others {
             self.read_on(&image, &mut *by_kind)?;
         }
         if !is_trusted {
-            [last.verdict(), undeclared.verdict(), by_kind.verdict()].into_iter().try_for_each(|it| self.judge(it))?;
+            let of_kind = if is_left_to_others { Verdict::Open } else { by_kind.verdict() };
+            [last.verdict(), undeclared.verdict(), of_kind].into_iter().try_for_each(|it| self.judge(it))?;
         }
         if are_logits && !is_trusted {
             self.judge(collar::of_zeros(&self, &image, window)?)?;
@@ -118,6 +131,22 @@ impl Raster {
         let is_unsettled = is_called_alpha && !is_trusted && !is_seen_whole && matches!(last.verdict(), Verdict::Open);
         let is_opaque = self.view.alpha.is_none() && self.header.doubts.has_yielding_files;
         Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), is_opaque, ..View::default() }))
+    }
+
+    /// Refuses the probabilities of some scenes if one is a band of low bytes, and none shows that those are out of 255.
+    pub(crate) fn check_shared_scale<'a>(scenes: impl Iterator<Item = &'a Raster>) -> Result<(), InputError> {
+        let mut outcome = Ok(());
+        for raster in scenes.filter(|it| it.header.bands == 1 && it.header.is_whole) {
+            let (image, mut bytes) = (raster.opened()?, OneByte::new(&raster.header));
+            if !raster.sample(&image, None, &mut [&mut bytes])? && bytes.verdict().lacks_scale() {
+                raster.read_on(&image, &mut bytes)?;
+            }
+            if bytes.is_out_of_255() {
+                return Ok(());
+            }
+            outcome = outcome.and(raster.judge(bytes.verdict()));
+        }
+        outcome
     }
 
     fn judge(&self, verdict: Verdict) -> Result<(), InputError> {

@@ -34,6 +34,13 @@ pub(super) enum Verdict {
     Mistaken(Mistake),
 }
 
+impl Verdict {
+    /// Whether it is that of bytes which some higher ones would show to be sound.
+    pub fn lacks_scale(&self) -> bool {
+        matches!(self, Verdict::Mistaken(Mistake::NoScale | Mistake::ZerosAndOnes))
+    }
+}
+
 /// Counts what speaks for one mistake.
 pub(super) trait Tally {
     /// Takes the values of a pixel that has data.

@@ -13,6 +13,10 @@ const TOTALS: [f32; 6] = [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0];
 /// Resampling and rounding take a probability so far beyond its range, as a part of that.
 const OVERSHOOT_MAX: f32 = 0.001;
 
+/// Percent may come with so many different flags, and with a damaged pixel among so many that favour the class.
+const FLAGS_MAX: usize = 12;
+const STRAYS_ONE_IN: u64 = 64;
+
 /// No network gives these to every class.
 const USUAL_NODATA: [f32; 4] = [-9999.0, -99_999.0, -32_768.0, f32::MIN];
 
@@ -172,6 +176,45 @@ impl OneByte {
             patches: Patches::default(),
         }
     }
+
+    /// Whether it has bytes that neither percent nor codes explain.
+    pub fn is_out_of_255(&self) -> bool {
+        self.count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 && !self.has_only_strays_above_100()
+    }
+
+    fn count(&self, least: usize, most: usize) -> u64 {
+        self.counts[least..=most].iter().sum()
+    }
+
+    /// How many of these values occur.
+    fn distinct(&self, least: usize, most: usize) -> usize {
+        self.counts[least..=most].iter().filter(|&&count| count > 0).count()
+    }
+
+    fn piles_up(&self) -> bool {
+        let (likely, sure) = (self.count(51, 100), self.count(91, 100));
+        sure >= 4 * PIXELS_MIN
+            || (sure >= PIXELS_MIN && 8 * sure >= likely)
+            || (sure > 0 && self.count(81, 100) >= 16 * PIXELS_MIN)
+    }
+
+    fn has_many_high_values(&self) -> bool {
+        self.distinct(128, 250) > FLAGS_MAX
+    }
+
+    /// Whether it would be percent but for some flags, some damaged pixels or the overshoot of resampling. A probability
+    /// out of 255 passes through 100 as through any other value.
+    fn has_only_strays_above_100(&self) -> bool {
+        let (below, above) = (self.count(91, 100), self.count(101, 110));
+        let is_smooth = below.min(above) > 0 && below <= PIXELS_MIN + (8 * above).min(2 * self.count(81, 90));
+        let breaks_off = below >= 4 * PIXELS_MIN && self.distinct(91, 100) >= 8 && self.distinct(101, 110) <= 2;
+        let high = self.count(128, 255);
+        let are_few = match self.piles_up() {
+            true => STRAYS_ONE_IN * high <= below,
+            false => high < PIXELS_MIN && STRAYS_ONE_IN * high.max(1) <= self.count(51, 100),
+        };
+        (!self.has_many_high_values() && (self.is_in_percent || breaks_off)) || (are_few && !is_smooth)
+    }
 }
 
 impl Tally for OneByte {
@@ -190,18 +233,16 @@ impl Tally for OneByte {
 
     /// The bytes of a rare class thin out towards their greatest. Percent pile up below 100, and end there, but for flags.
     fn verdict(&self) -> Verdict {
-        let count = |least: usize, most: usize| self.counts[least..=most].iter().sum::<u64>();
-        let (likely, sure) = (count(51, 100), count(91, 100));
-        let piles_up = sure >= 4 * PIXELS_MIN
-            || (sure >= PIXELS_MIN && 8 * sure >= likely)
-            || (sure > 0 && count(81, 100) >= 16 * PIXELS_MIN);
-        if self.has_a_scale || count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 {
+        let count = |least: usize, most: usize| self.count(least, most);
+        if self.has_a_scale || (self.is_out_of_255() && self.has_many_high_values()) {
             Verdict::Sound
+        } else if self.is_out_of_255() {
+            Verdict::Open
         } else if self.is_in_percent && count(1, 100) > 0 {
             Verdict::Mistaken(Mistake::Percent)
         } else if self.patches.are_classes(&self.counts) {
             Verdict::Mistaken(Mistake::LabelsAsProbability)
-        } else if piles_up {
+        } else if self.piles_up() {
             Verdict::Mistaken(Mistake::Percent)
         } else if count(1, 1) > 0 && count(2, 254) == 0 && count(255, 255) < count(1, 1) {
             Verdict::Mistaken(Mistake::ZerosAndOnes)

@@ -61,7 +61,6 @@ def test_a_feature_of_several_degrees_is_not_taken_for_pixels():
         seamline.label(LOGITS, pins="a.geojson", **HOW)
 
 
-@pytest.mark.known_bug("W15")
 def test_a_bound_holds_for_doubles_that_float32_cannot_tell_apart():
     doubles = np.full((2, 10, 10), 1e9) + np.arange(2)[:, None, None]
     with unless_refused:

@@ -39,7 +39,7 @@ pub use output::{
     Staged, TEMPORARY_PREFIX, colour, export, names,
 };
 pub use per_process::{PerProcess, is_forked};
-pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
+pub use scenes::{ArrayFile, ArrayImage, Codes, Parcels, annotated, guided};
 pub use size::Size;
 
 /// Describes and opens a folder or a mosaic in one step.

@@ -271,7 +271,11 @@ impl FeatureFiles {
     fn open_for(&self, is_for_learning: bool) -> Result<Arc<dyn Image>, InputError> {
         // A description may come over the network.
         self.guide.iter().try_for_each(|guide| self.features.check_same_grid(guide))?;
-        let (mut features, guide) = (self.features.open()?, self.guide.as_ref().map(ImageFile::open).transpose()?);
+        let mut features: Arc<dyn Image> = match self.features.raster().zip(self.scores) {
+            Some((raster, kind)) => Arc::new(raster.opened_as_scores(kind == ScoreKind::Logits)?),
+            None => self.features.open()?,
+        };
+        let guide = self.guide.as_ref().map(ImageFile::open).transpose()?;
         if let Some(kind) = self.scores {
             let network = Network::new(features, kind, self.features.raster().is_some_and(|it| it.header.is_whole));
             features = match self.filter.zip(guide.clone()) {

@@ -55,23 +55,33 @@ impl ArrayFile {
 
     /// Opens it, if it is still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
-        Ok(self.open_with_type()?.0)
+        Ok(Arc::new(self.open_as_stored()?))
     }
 
     /// The same, with the type that its numbers are stored as.
-    pub fn open_with_type(&self) -> Result<(Arc<dyn Image>, Element), InputError> {
+    pub fn open_as_stored(&self) -> Result<ArrayImage, InputError> {
         let image = ArrayImage::new(Array::open(self.file.reopen(&self.folder, &Directory::new(&self.folder))?)?)?;
         if image.0.shape()[..2] != self.size {
             return Err(changed(image.name()));
         }
-        let element = image.0.element();
-        Ok((Arc::new(image), element))
+        Ok(image)
     }
 }
 
-struct ArrayImage(Array);
+/// An open [`ArrayFile`].
+pub struct ArrayImage(Array);
 
 impl ArrayImage {
+    /// The type that its numbers are stored as.
+    pub fn element(&self) -> Element {
+        self.0.element()
+    }
+
+    /// Fills `into` with the values of `rect` in full precision, pixel by pixel.
+    pub fn read_doubles(&self, rect: Rect, into: &mut [f64]) -> Result<(), InputError> {
+        self.0.read_double_rows(rect, |y, row| into[y * row.len()..][..row.len()].copy_from_slice(row))
+    }
+
     fn new(array: Array) -> Result<ArrayImage, InputError> {
         let fix = match array.shape() {
             shape @ ([_, _] | [_, _, _]) if !shape.contains(&0) => return Ok(ArrayImage(array)),

@@ -8,6 +8,6 @@ mod guided;
 mod parcels;
 
 pub use annotated::{Codes, annotated};
-pub use arrays::ArrayFile;
+pub use arrays::{ArrayFile, ArrayImage};
 pub use guided::guided;
 pub use parcels::Parcels;

@@ -263,7 +263,8 @@ impl Scored {
             ..steps.remainders(is_whole && self.kind == ScoreKind::Logits && self.temperature > 0.0)
         });
         let open_guide = || self.guide.as_ref().map(|it| it.raster.open().map(|image| (it.clone(), image))).transpose();
-        let (guide, raster) = seamline_store::together(open_guide, || self.raster.opened());
+        let (guide, raster) =
+            seamline_store::together(open_guide, || self.raster.opened_as_scores(self.kind == ScoreKind::Logits));
         let guide = guide?;
         let scores = Scores::new(Converter::new(raster?, quantiser, self.scale.steps()), score_shift);
         let shape = self.shape();
@@ -273,7 +274,8 @@ impl Scored {
             ScoredGrid { scores, shape, has_holes, penalty, strength, keeps_edges, score_shift, remainders, guide };
         let Some((filter, guide)) = filter else { return Ok(Arc::new(plain)) };
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
-        let scores = filter.open(Network::new(self.raster.open()?, self.kind, is_whole), guide);
+        let stored = Arc::new(self.raster.opened_as_scores(self.kind == ScoreKind::Logits)?);
+        let scores = filter.open(Network::new(stored, self.kind, is_whole), guide);
         Ok(Arc::new(FilteredGrid { plain, scores, steps: self.scale.steps().ok_or_else(no_export)?, isa }))
     }
 }

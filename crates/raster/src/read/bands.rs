@@ -98,7 +98,7 @@ impl Opened {
         };
         if self.source.values.each_band(rect, &mut BandSink::new(false, &mut convert))? {
             pixels.valid = tally.expect("a raster has a band").into_valid();
-            return Ok(());
+            return self.check_precision(rect, pixels, [1, rect.area()]);
         }
         let mut together = Pixels::default();
         self.read(rect, &mut together)?;

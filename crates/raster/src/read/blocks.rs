@@ -458,3 +458,11 @@ pub fn reading_once<T>(work: impl FnOnce() -> T) -> T {
     IS_READING_ONCE.set(false);
     outcome
 }
+
+/// Runs `work`, which reads some pixels for the second time, so that those are not counted as [read](reading_once) twice.
+pub(super) fn reading_again<T>(work: impl FnOnce() -> T) -> T {
+    let before = IS_READING_ONCE.replace(false);
+    let outcome = work();
+    IS_READING_ONCE.set(before);
+    outcome
+}

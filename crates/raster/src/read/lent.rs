@@ -7,7 +7,7 @@ use seamline_io::{Element, PerProcess};
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{LENT_SCHEME, Place, Stamp};
 
-use super::{Band, BandSink, Bytes, Source, Values, Version};
+use super::{Band, BandSink, Bytes, Source, Values, Version, precision};
 use crate::rects::interleave;
 use crate::{Axes, Meaning};
 
@@ -118,6 +118,11 @@ impl Values for Arc<Array> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         pixels.resize(rect, self.shape[0]);
         self.meaning.coding.decode(self.meaning.element, &self.by_pixel(rect), pixels, self.shape[0]);
+        Ok(())
+    }
+
+    fn restore_digits(&self, rect: Rect, values: &mut [f64]) -> Result<(), InputError> {
+        precision::restore(self.meaning.element, &self.by_pixel(rect), values);
         Ok(())
     }
 

@@ -1,8 +1,6 @@
 //! A scene's `.npy` array as a raster, so that a network's scores have the same rules in either.
 
-use std::sync::Arc;
-
-use seamline_io::ArrayFile;
+use seamline_io::{ArrayFile, ArrayImage};
 use seamline_model::{Image, InputError, Pixels, Rect};
 use seamline_store::{Place, Stamp};
 
@@ -21,10 +19,10 @@ pub(super) fn is_npy(place: &Place) -> bool {
 }
 
 pub(super) fn open(array: &ArrayFile) -> Result<Source, InputError> {
-    let (image, element) = array.open_with_type()?;
+    let image = array.open_as_stored()?;
     Ok(Source {
         // It has no NaN.
-        header: Header { has_holes: false, ..Header::new(image.extent(), image.bands(), element) },
+        header: Header { has_holes: false, ..Header::new(image.extent(), image.bands(), image.element()) },
         scales: vec![[1.0, 0.0]; image.bands()],
         version: Version { array: Some(array.clone().into()), ..Version::new(Stamp::of(&array.file)) },
         reading_bytes: 0,
@@ -34,9 +32,13 @@ pub(super) fn open(array: &ArrayFile) -> Result<Source, InputError> {
     })
 }
 
-struct Plain(Arc<dyn Image>);
+struct Plain(ArrayImage);
 
 impl Values for Plain {
+    fn restore_digits(&self, rect: Rect, values: &mut [f64]) -> Result<(), InputError> {
+        self.0.read_doubles(rect, values)
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.0.read(rect, pixels)
     }

@@ -208,6 +208,11 @@ impl Values for Viewed {
         Ok(())
     }
 
+    fn restore_digits(&self, rect: Rect, values: &mut [f64]) -> Result<(), InputError> {
+        // Only bytes have such an alpha.
+        if self.alpha.is_some() { Ok(()) } else { self.values.restore_digits(rect, values) }
+    }
+
     fn each_band(&self, rect: Rect, sink: &mut BandSink<'_>) -> Result<bool, InputError> {
         sink.heed(self.blank);
         Ok(self.alpha.is_none() && self.values.each_band(rect, sink)?)
@@ -233,6 +238,11 @@ impl Framed {
 }
 
 impl Values for Framed {
+    /// Only codes of classes are framed, and those have few digits.
+    fn restore_digits(&self, _: Rect, _: &mut [f64]) -> Result<(), InputError> {
+        Ok(())
+    }
+
     fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {
         let framed = |(rect, stamp): Stamped| {
             let moved = |axis: usize, at: u64| at.saturating_add_signed(self.corner[axis]);

@@ -93,7 +93,7 @@ impl Raster {
 
     fn look_at_scores(self, are_logits: bool, window: Option<Rect>, scrutiny: Scrutiny) -> Result<Raster, InputError> {
         let is_trusted = scrutiny == Scrutiny::Trusted;
-        let (image, mut last) = (self.opened()?, LastBand::default());
+        let (image, mut last) = (self.opened_as_scores(are_logits)?, LastBand::default());
         let (header, is_called_alpha) = (&self.header, image.source.values.has_doubtful_alpha());
         let mut by_kind: Box<dyn Tally> = match (are_logits, header.bands) {
             (true, 1) => Box::<OneLogit>::default(),

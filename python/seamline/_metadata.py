@@ -102,6 +102,7 @@ def own_metadata(value: Any, name: str) -> Metadata:
     dimensions = getattr(value, "dims", ())
     if not isinstance(dimensions, tuple):
         raise BadInput(f"{name} is a {type(value).__name__} that cannot be read as it is; open its file with xarray")
+    is_boolean = getattr(value, "dtype", None) == bool
     if not hasattr(value, "dtype") or not (hasattr(value, "attrs") or hasattr(value, "chunks")):
         value = numbers(value, name)
     attributes, fill_value = plain(dict(getattr(value, "attrs", {}))), None
@@ -110,6 +111,11 @@ def own_metadata(value: Any, name: str) -> Metadata:
     elif hasattr(value, "attrs") and hasattr(value, "fill_value"):
         stated = getattr(getattr(value, "metadata", None), "dimension_names", None)
         dimensions, fill_value = stated or attributes.get("_ARRAY_DIMENSIONS", ()), plain(value.fill_value)
+    # The engine takes xarray's mark for booleans that are stored as numbers. On an xarray itself, that would be stale.
+    if is_boolean:
+        attributes["dtype"] = "bool"
+    elif hasattr(value, "dims") and value.dtype != np.int8:
+        attributes.pop("dtype", None)
     is_unnamed = all(it in (None, f"dim_{axis}") for axis, it in enumerate(dimensions))
     names = () if is_unnamed else tuple(map(as_key, dimensions))
     return Metadata(
@@ -191,6 +197,11 @@ def numbers(value: Any, name: str) -> Array:
     if array.dtype == bool:
         return array.view(np.uint8)
     return array.astype(np.float64 if array.itemsize > 8 else array.dtype.newbyteorder("="), copy=False)
+
+
+def with_its_type(array: Array, value: Any) -> Array:
+    """The `numbers` of a value, as booleans again if they were."""
+    return array.view(bool) if array.dtype == np.uint8 and np.asarray(value).dtype == bool else array
 
 
 def plain(attribute: Any) -> Any:

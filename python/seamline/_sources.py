@@ -85,7 +85,7 @@ def has_clear_pixels(value: Any, file: Any) -> bool:
 def unmasked_type(value: Any) -> np.dtype[Any] | None:
     """The type of the integers that a masked array has, or that xarray has made floats of to mask them."""
     if np.ma.is_masked(value):
-        kind = np.dtype(np.uint8) if value.dtype == bool else value.dtype
+        kind = value.dtype
     elif hasattr(value, "dims") and value.dtype.kind == "f":
         encoding = value.encoding
         if (encoding.get("scale_factor", 1), encoding.get("add_offset", 0)) != (1, 0) or "scales" in encoding:

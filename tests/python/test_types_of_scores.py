@@ -62,3 +62,30 @@ def test_such_logits_are_neither_learned_from_nor_corrected():
     weights = seamline.learn([seamline.Scene(DOUBLES, TRUTH)], scores="logits", max_rounds=1, threads=1)
     with pytest.raises(seamline.BadInput, match="last digits"):
         label(DOUBLES + 1e9, weights=weights, trust_input=True)
+
+
+ONE_HOT = np.arange(5)[:, None, None] == np.where(LOGITS[0] < -0.9, 2, TRUTH)
+
+
+@pytest.mark.parametrize("door", ["zarr 2", "zarr 3", *ARRAYS])
+@pytest.mark.parametrize("bands", [1, 5])
+def test_booleans_are_the_probabilities_0_and_1(tmp_path, door, bands):
+    model, wanted = through(door, tmp_path, ONE_HOT[:bands]), label(np.float32(ONE_HOT[:bands]), "probabilities")
+    for is_trusted in False, True:
+        found = label(model, "probabilities", trust_input=is_trusted)
+        assert np.array_equal(found.labels, wanted.labels) and found.score == wanted.score
+    beliefs = seamline.marginals(model, scores="probabilities", threads=1).marginals
+    assert np.isin(np.round(np.asarray(beliefs), 3), [0, 1]).all()
+
+
+@pytest.mark.parametrize("bands", [1, 5])
+def test_a_mask_does_not_change_what_booleans_mean(bands):
+    masked = np.ma.array(ONE_HOT[:bands], mask=[HOLES] * bands)
+    found, wanted = (label(it, "probabilities") for it in (masked, chips.array(ONE_HOT[:bands]).where(~masked.mask)))
+    assert np.array_equal(found.labels, wanted.labels) and found.score == wanted.score
+
+
+def test_booleans_are_learned_from_as_floats_are():
+    scenes = (seamline.Scene(ONE_HOT[:1].astype(kind), TRUTH == 0) for kind in (bool, np.float32))
+    found, wanted = (seamline.learn([it], scores="probabilities", max_rounds=2, threads=1) for it in scenes)
+    assert found.weights["classes"] == wanted.weights["classes"]

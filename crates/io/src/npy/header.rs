@@ -14,6 +14,8 @@ const QUOTES: [char; 2] = ['\'', '"'];
 pub struct Header {
     pub shape: Vec<u64>,
     pub element: Element,
+    /// Whether its bytes stand for false and true.
+    pub is_boolean: bool,
     /// Whether the first index runs fastest.
     pub fortran: bool,
     /// Whether the byte order is not this machine's.
@@ -59,7 +61,15 @@ impl Header {
             return Err(format!("is longer than its shape {shape:?} needs; write it again with one numpy.save"));
         }
         let swapped = kind.starts_with(if cfg!(target_endian = "little") { '>' } else { '<' });
-        Ok(Header { shape, element, fortran, swapped, data_offset, data_bytes: found })
+        Ok(Header {
+            shape,
+            element,
+            is_boolean: kind.ends_with("b1"),
+            fortran,
+            swapped,
+            data_offset,
+            data_bytes: found,
+        })
     }
 
     /// The index of the value at a place in the file's order.

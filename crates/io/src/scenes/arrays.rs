@@ -77,6 +77,11 @@ impl ArrayImage {
         self.0.element()
     }
 
+    /// Whether they stand for false and true.
+    pub fn is_boolean(&self) -> bool {
+        self.0.is_boolean()
+    }
+
     /// Fills `into` with the values of `rect` in full precision, pixel by pixel.
     pub fn read_doubles(&self, rect: Rect, into: &mut [f64]) -> Result<(), InputError> {
         self.0.read_double_rows(rect, |y, row| into[y * row.len()..][..row.len()].copy_from_slice(row))

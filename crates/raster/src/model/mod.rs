@@ -110,6 +110,7 @@ impl ScoreKind {
         window: Option<Rect>,
         scrutiny: Scrutiny,
     ) -> Result<Raster, InputError> {
+        let raster = if self == ScoreKind::Probabilities { raster.with_certain_booleans() } else { raster };
         self.check_bands(&raster)?;
         raster.into_scores(self == ScoreKind::Logits, window, scrutiny)
     }

@@ -27,6 +27,9 @@ pub struct Doubts {
     /// legend must not contradict them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) other_names: Vec<Vec<String>>,
+    /// Whether its bytes stand for false and true.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_boolean: bool,
     /// Whether it says that its unit is the percent.
     pub(crate) is_in_percent: bool,
     /// Whether it, or one of its files, calls a band alpha and so has made a mask of it.

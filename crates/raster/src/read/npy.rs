@@ -4,7 +4,7 @@ use seamline_io::{ArrayFile, ArrayImage};
 use seamline_model::{Image, InputError, Pixels, Rect};
 use seamline_store::{Place, Stamp};
 
-use super::{Header, Raster, Source, Values, Version};
+use super::{Doubts, Header, Raster, Source, Values, Version};
 
 impl Raster {
     pub(crate) fn of_array(array: &ArrayFile) -> Result<Raster, InputError> {
@@ -22,7 +22,11 @@ pub(super) fn open(array: &ArrayFile) -> Result<Source, InputError> {
     let image = array.open_as_stored()?;
     Ok(Source {
         // It has no NaN.
-        header: Header { has_holes: false, ..Header::new(image.extent(), image.bands(), image.element()) },
+        header: Header {
+            has_holes: false,
+            doubts: Doubts { is_boolean: image.is_boolean(), ..Doubts::default() },
+            ..Header::new(image.extent(), image.bands(), image.element())
+        },
         scales: vec![[1.0, 0.0]; image.bands()],
         version: Version { array: Some(array.clone().into()), ..Version::new(Stamp::of(&array.file)) },
         reading_bytes: 0,

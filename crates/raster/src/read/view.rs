@@ -20,6 +20,9 @@ pub(crate) struct View {
     /// Whether a mosaic's files cover those beneath even where a band that they call alpha is 0, since that is no mask.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_opaque: bool,
+    /// Whether its whole numbers are probabilities as they stand, as floats are, and not rounded parts of some total.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unrounded: bool,
 }
 
 /// What the fourth of four bytes is, which GDAL calls alpha whatever it holds.
@@ -69,14 +72,21 @@ struct Framed {
 }
 
 impl Raster {
+    /// The same raster, in which any booleans are the probabilities 0 and 1.
+    pub(crate) fn with_certain_booleans(self) -> Raster {
+        let is_unrounded = self.header.doubts.is_boolean;
+        self.viewed(View { is_unrounded, ..View::default() })
+    }
+
     /// The same raster with more of a view.
     pub(crate) fn viewed(self, more: View) -> Raster {
-        let View { alpha, blank, frame, is_opaque } = self.view;
+        let View { alpha, blank, frame, is_opaque, is_unrounded } = self.view;
         let view = View {
             alpha: more.alpha.or(alpha),
             blank: more.blank.or(blank),
             frame: more.frame.or(frame),
             is_opaque: more.is_opaque || is_opaque,
+            is_unrounded: more.is_unrounded || is_unrounded,
         };
         Raster { header: more.header(self.header), view, ..self }
     }
@@ -96,6 +106,7 @@ impl View {
         if let Some(frame) = self.frame {
             [header.height, header.width] = frame.size;
         }
+        header.is_whole &= !self.is_unrounded;
         header.has_holes |= !View { alpha: self.alpha.filter(|&it| it != AlphaBand::Unsettled), ..self }.is_plain();
         header
     }

@@ -108,6 +108,8 @@ impl ArrayMetadata {
             may_hold_codes: !self.attributes["flag_meanings"].is_null(),
             classes: ClassNames::in_attributes(&self.attributes),
             other_names,
+            // This is how xarray stores them as numbers.
+            is_boolean: self.attributes["dtype"] == "bool",
             is_in_percent: self.attributes["units"].as_str().is_some_and(is_percent),
             ..Doubts::default()
         };

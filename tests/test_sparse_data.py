@@ -148,3 +148,24 @@ def test_an_undeclared_code_for_missing_data_leaves_a_guide_its_contrast(kind, c
         for number, guide in enumerate([image, spoilt, np.where(truth, code, 0).astype(kind)])
     )
     assert spoilt == pytest.approx(clean, rel=0.01) and binary > 1e5
+
+
+@pytest.mark.parametrize(
+    "kind, wild, where",
+    [
+        ("uint16", 30_000, np.s_[:, 40, 40]),
+        ("float32", -1234567, np.s_[1, 41, 43]),
+        ("float32", [1e6, -3e9, 2e7], np.s_[0, 40, 40:43]),
+        ("int16", -8888, np.s_[:, :, :3]),
+    ],
+)
+def test_a_wild_value_leaves_a_guide_its_contrast(kind, wild, where):
+    _, logits, image = land()
+    spoilt = image.astype(kind)
+    spoilt[where] = wild
+    options = (write("logits.tif", logits), "--scores", "logits", "--guide")
+    clean, spoilt = (
+        run("label", *options, write(f"{number}.tif", guide), "-o", f"{number}.npy")["guide_mean_square"]
+        for number, guide in enumerate([image, spoilt])
+    )
+    assert spoilt == pytest.approx(clean, rel=0.05)

@@ -43,15 +43,37 @@ def test_a_code_for_missing_features_does_not_drown_the_others(code, step, colum
     assert (seamline.label(parcels(features), weights=weights, threads=2).labels == TRUTH).mean() > 0.94
 
 
+@pytest.mark.parametrize(
+    "wild, step, columns", [(1e7, 3000, 4), (-8888, 7, 1), (np.geomspace(1e4, 1e12, 10)[:, None], 300, 4)]
+)
+def test_nor_do_wild_values_drown_them(wild, step, columns):
+    features = 100 + 10 * FEATURES
+    features[::step, :columns] = wild
+    weights = seamline.learn(parcels(features, TRUTH), labels=4, threads=2)
+    assert (seamline.label(parcels(features), weights=weights, threads=2).labels == TRUTH).mean() > 0.94
+    with pytest.raises(seamline.BadInput, match="other units"):
+        seamline.label(parcels(1000 * features), weights=weights, threads=2)
+
+
+def test_a_rare_class_that_lies_far_out_is_not_wild():
+    truth = np.where(np.arange(3000) // 10 == 7, 4, TRUTH)
+    features = np.float32(np.c_[FEATURES, (truth == 4) + 1e-5 * np.exp(FEATURES[::-1, 0])])
+    graph = seamline.Graph(np.zeros((3000, 5)), features=features, annotations=truth).add_potts(PAIRS, 1.0)
+    weights = seamline.learn(graph, labels=5, threads=2)
+    assert "wild_values" not in weights.weights["made_from"]["data"]
+    assert ((seamline.label(graph, weights=weights, threads=2).labels == 4) == (truth == 4)).all()
+
+
 def test_a_feature_that_is_either_0_or_like_a_code_is_still_learned_from():
     features = np.float32(65535 * np.eye(4)[TRUTH])
     weights = seamline.learn(parcels(features, TRUTH), labels=4, threads=2)
     assert (seamline.label(parcels(features), weights=weights, threads=2).labels == TRUTH).all()
 
 
-def test_a_code_among_the_features_of_regions_does_not_flatten_their_strengths():
+@pytest.mark.parametrize("code", [-9999, 54321])
+def test_a_code_among_the_features_of_regions_does_not_flatten_their_strengths(code):
     contrast = np.float32(np.diff(TRUTH) != 0)[:, None]
-    contrast[4] = -9999
+    contrast[4] = code
 
     def graph(annotations=None):
         unlinked = seamline.Graph(np.zeros((3000, 4)), features=FEATURES, annotations=annotations)

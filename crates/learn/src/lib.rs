@@ -50,7 +50,7 @@ pub use confusion::Confusion;
 pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
 pub use gate::{Familiarity, Gate, WrongTones};
-pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
+pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term, WildValues};
 pub use problem::{Problem, Warm};
 pub use scenes::{Learning, Plan};
 pub use training::Digests;

@@ -31,6 +31,7 @@ pub mod math;
 mod program;
 mod sample;
 mod tiling;
+mod wild;
 mod wrapper;
 
 pub use dense::DenseGrid;
@@ -43,4 +44,5 @@ pub use program::{Decision, Effort, Needs, OwnedTurn, Program, Record, Round, St
 pub use sample::Sampler;
 pub use simd::{Isa, Level};
 pub use tiling::Tiling;
+pub use wild::tame_range;
 pub use wrapper::{Wrapped, Wrapper};

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, Precision, TILE};
-use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
+use seamline_learn::{GraphPlan, GraphWeights, LearnConfig, WildValues};
 use seamline_model::graph::{Graph, Header, Lift, SCORE_MAX, sum_of_spans};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, TileId};
@@ -13,7 +13,7 @@ use seamline_region_graphs::Marginals;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::origin::{CODED_KEY, Origin};
+use super::origin::{CODED_KEY, Origin, WILD_KEY};
 use super::packed::Packed;
 use super::weights_file::read_json;
 use crate::goal::complete;
@@ -27,6 +27,8 @@ const LEARNING_LABELS: u64 = 1 << 17;
 pub struct GraphModel {
     pub(super) source: GraphSource,
     role: Role,
+    #[serde(default, skip_serializing_if = "WildValues::is_empty")]
+    wild: WildValues,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,8 +49,8 @@ pub struct GraphSurvey {
 }
 
 /// Reads a file of weights for region graphs.
-pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
-    read_json(path, GraphWeights::from_json)
+pub fn read_graph_weights(path: &Path) -> Result<(GraphWeights, WildValues), InputError> {
+    read_json(path, |name, text| Ok((GraphWeights::from_json(name, text)?, Origin::of(text).wild_values())))
 }
 
 /// What learning from a graph minimises. [`seamline_learn::Problem`] is the same for scenes, and says why it is kept.
@@ -80,7 +82,8 @@ fn finer_precision(graph: Arc<dyn Graph>, goal: Goal, temperature: f64) -> Resul
 }
 
 /// Refuses a graph that these weights would nearly certainly label wrongly.
-fn check_fit(weights: &GraphWeights, origin: &Origin, graph: &dyn Graph) -> Result<(), InputError> {
+fn check_fit(weights: &GraphWeights, origin: &Origin, graph: Arc<dyn Graph>) -> Result<(), InputError> {
+    let graph = &*origin.wild_values().codes().tame(graph);
     weights.check_units(graph, &origin.coded_features())?;
     let Some(label) = weights.vanishing_label(graph)? else { return Ok(()) };
     Err(InputError::Invalid(format!(
@@ -127,9 +130,9 @@ impl GraphModel {
         let temperature = goal.temperature(settings);
         if let Some((weights, origin)) = weights {
             if !reading.trust_input {
-                check_fit(&weights, &origin, &*source.open()?)?;
+                check_fit(&weights, &origin, source.open()?)?;
             }
-            return GraphModel::weighted(source, weights, temperature);
+            return GraphModel::weighted(source, weights, origin.wild_values(), temperature);
         }
         if source.is_in_chunks()
             && let Some(precision) = finer_precision(source.open()?, goal, temperature)?
@@ -138,22 +141,27 @@ impl GraphModel {
             drop(source);
             source = GraphSource::describe(model, Options { precision, ..options })?;
         }
-        Ok(GraphModel { source, role: Role::Given })
+        Ok(GraphModel { source, role: Role::Given, wild: WildValues::default() })
     }
 
     /// Checks that the weights were learned for graphs like this one. The temperature is 0 for a labeling.
-    pub fn weighted(source: GraphSource, weights: GraphWeights, temperature: f64) -> Result<GraphModel, InputError> {
+    pub fn weighted(
+        source: GraphSource,
+        weights: GraphWeights,
+        wild: WildValues,
+        temperature: f64,
+    ) -> Result<GraphModel, InputError> {
         let isa = seamline_io::chosen_isa()?;
         let lift = match weights.may_clamp(&source.header) {
-            true => weights.lift(source.open()?, temperature, isa)?,
+            true => weights.lift(wild.tame(source.open()?), temperature, isa)?,
             false => Lift::Nothing,
         };
         let mut header = weights.header(&source.name, &source.header, lift)?;
         // Only marginals rest on this sum, and to find it takes a pass over the graph.
         if temperature > 0.0 && header.hard_span.is_some() {
-            header.hard_span = Some(sum_of_spans(&*weights.graph(source.open()?, &header, isa)?)?);
+            header.hard_span = Some(sum_of_spans(&*weights.graph(wild.tame(source.open()?), &header, isa)?)?);
         }
-        Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
+        Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header }, wild })
     }
 
     fn annotated(
@@ -166,6 +174,8 @@ impl GraphModel {
         let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
         let graph = source.open()?;
         let problem = problem_digest(&*graph, config)?;
+        let wild = WildValues::of(&*graph, config.labels)?;
+        let graph = wild.tame(graph);
         let (mut warm, mut digest) = (None, String::new());
         if let Some((weights, origin)) = earlier {
             GraphPlan::check_start(&weights, &*graph, config)?;
@@ -192,8 +202,11 @@ impl GraphModel {
         if !plan.coded_features.is_empty() {
             record[CODED_KEY] = json!(plan.coded_features);
         }
+        if !wild.is_empty() {
+            record[WILD_KEY] = json!(wild);
+        }
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
-        Ok(GraphModel { source, role: Role::Annotated(survey) })
+        Ok(GraphModel { source, role: Role::Annotated(survey), wild })
     }
 
     /// Says what its weights are to record in the place of its name.
@@ -219,16 +232,16 @@ impl GraphModel {
     /// A weighted piece is made from another.
     pub(crate) fn reading_bytes(&self) -> u64 {
         let given = if matches!(self.role, Role::Weighted { .. }) { 2 * self.source.header.piece_bytes() } else { 0 };
-        self.source.reading_bytes() + given
+        let tamed = if self.wild.is_empty() { 0 } else { self.source.header.piece_bytes() };
+        self.source.reading_bytes() + given + tamed
     }
 
     /// Opens the graph where it was described. Its files must be as they were then.
     pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
+        let graph = self.wild.tame(self.source.open()?);
         match &self.role {
-            Role::Weighted { weights, header } => {
-                weights.graph(self.source.open()?, header, seamline_io::chosen_isa()?)
-            }
-            Role::Given | Role::Annotated(_) => self.source.open(),
+            Role::Weighted { weights, header } => weights.graph(graph, header, seamline_io::chosen_isa()?),
+            Role::Given | Role::Annotated(_) => Ok(graph),
         }
     }
 }
@@ -261,7 +274,7 @@ mod tests {
                 region_features: source.header.region_features,
                 terms: Vec::new(),
             };
-            let model = Model::Graph(GraphModel::weighted(source, weights, 0.0).unwrap().into());
+            let model = Model::Graph(GraphModel::weighted(source, weights, WildValues::default(), 0.0).unwrap().into());
             let spec = Spec::new(Source::Shared(model.into()), Goal::Label, &settings).unwrap();
             spec.program(Arc::new(NoBlobs)).unwrap().needs().open_bytes
         };

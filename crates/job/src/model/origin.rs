@@ -1,6 +1,6 @@
 //! What a weights file says of the job that made it, which decides whether another may start from it.
 
-use seamline_learn::{Digests, LearnConfig, Warm};
+use seamline_learn::{Digests, LearnConfig, Warm, WildValues};
 use seamline_model::report::Digest;
 use seamline_raster::BandOrder;
 use serde::Deserialize;
@@ -26,6 +26,11 @@ impl Origin {
         Vec::deserialize(&self.0["data"][CODED_KEY]).unwrap_or_default()
     }
 
+    /// The values of a graph's features that were taken for such codes.
+    pub fn wild_values(&self) -> WildValues {
+        WildValues::deserialize(&self.0["data"][WILD_KEY]).unwrap_or_default()
+    }
+
     /// The one of its weights' digests that the file goes by.
     pub fn name(&self, Digests { whole, numbers }: Digests) -> String {
         if self.0["weights_digest"] == numbers.to_string() { numbers } else { whole }.to_string()
@@ -45,6 +50,9 @@ impl Origin {
 
 /// Where the record of a graph lists its [coded features](Origin::coded_features).
 pub(super) const CODED_KEY: &str = "coded_features";
+
+/// Where it has its [wild values](Origin::wild_values).
+pub(super) const WILD_KEY: &str = "wild_values";
 
 /// Where the record of the data has the names of the features' bands, and those of the guides'.
 pub(super) const NAMES_KEYS: [&str; 2] = ["band_names", "guide_band_names"];

@@ -13,6 +13,7 @@ mod tests;
 mod tile;
 mod weighted;
 mod weights;
+mod wild;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use crate::evidence::{Evidence, needs_of_both};
 use crate::training::{Scale, Trainer};
 pub use plan::GraphPlan;
 pub use weights::{GraphWeights, Kind, Ramp, Term};
+pub use wild::WildValues;
 
 /// An annotated graph, and the config to learn from it with.
 pub struct GraphLearning {

@@ -5,8 +5,10 @@
 //! and 0.02 across an edge five times as sharp.
 //! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
 
+use std::ops::RangeInclusive;
+
 use seamline_io::memory;
-use seamline_model::{Image, InputError, Pixels, Rect, is_nodata_code, vectorised};
+use seamline_model::{Image, InputError, Pixels, Rect, is_nodata_code, tame_range, vectorised};
 use serde::{Deserialize, Serialize};
 
 use super::scale::{WINDOW, sample_contrast};
@@ -15,6 +17,9 @@ use crate::{Raster, Window, rects, side_by_side};
 
 const READERS_MAX: u64 = 4;
 const FAR_APART_SIDE_MIN: u64 = 8192;
+
+/// About so many values of each window show which others are wild.
+const VALUES_KEPT: usize = 1024;
 
 /// Only an infinity, or a code for missing data, is this far from its neighbour. It would drown all real contrast.
 const INFINITE_SQUARE: f64 = 1e38;
@@ -50,32 +55,45 @@ impl Guide {
         let reader_bytes = raster.reading_bytes.saturating_add(raster.header.pixels_bytes(WINDOW * WINDOW));
         let readers = (memory::allowance() / 2 / reader_bytes).clamp(1, READERS_MAX);
         let _reservation = memory::reserve(readers * reader_bytes, raster.name())?;
-        let sum_in = |&window: &Rect| {
+        // No byte can drown the others.
+        let kept_bands = if raster.header.is_byte { 0 } else { raster.header.bands };
+        let sum_in = |window: Rect, tame: &[RangeInclusive<f32>]| {
             let mut pixels = Pixels::default();
             image.read_bands(window, &mut pixels)?;
             let all = sum_of_squares(&pixels, window.width);
             let mut has_codes = false;
-            for (at, _) in pixels.values.iter().enumerate().filter(|(_, value)| is_nodata_code(**value)) {
+            let is_wild = |at: usize, value| tame.get(at / window.area()).is_some_and(|it| !it.contains(value));
+            for (at, _) in pixels.values.iter().enumerate().filter(|&(at, it)| is_nodata_code(*it) || is_wild(at, it)) {
                 (pixels.valid[at % window.area()], has_codes) = (false, true);
             }
-            Ok::<_, InputError>([all, if has_codes { sum_of_squares(&pixels, window.width) } else { all }])
+            let sums = [all, if has_codes { sum_of_squares(&pixels, window.width) } else { all }];
+            let stride = (pixels.values.len() / VALUES_KEPT) | 1;
+            let bands = pixels.values.chunks_exact(window.area()).take(kept_bands);
+            Ok::<_, InputError>(Sampled { sums, values: bands.map(|it| some_of(it, &pixels.valid, stride)).collect() })
         };
         // Fresh memory is dear, so blocks that no two windows share are freed as it goes.
         let are_far_apart =
             raster.header.height.min(raster.header.width) >= FAR_APART_SIDE_MIN && raster.block_pixels > 0;
-        let sums = sample_contrast(&image, |windows| {
+        let measure = |windows: &[Rect], tame: &[RangeInclusive<f32>]| {
             if raster.name().contains("://") {
                 windows.iter().for_each(|&window| image.expect(window));
             }
             let mut sums = Vec::new();
             for some in windows.chunks(if are_far_apart { READERS_MAX as usize } else { usize::MAX }) {
-                sums.extend(side_by_side(some, readers as usize, sum_in)?);
+                sums.extend(side_by_side(some, readers as usize, |&window| sum_in(window, tame))?);
                 image.forget_blocks();
             }
-            Ok((sums.iter().filter(|[(sum, _), _]| *sum > 0.0).count(), sums))
+            Ok::<_, InputError>(sums)
+        };
+        let (windows, mut sample) = sample_contrast(&image, |windows| {
+            let sample = measure(windows, &[])?;
+            Ok((sample.iter().filter(|it| it.sums[0].0 > 0.0).count(), (windows.to_vec(), sample)))
         })?;
-        let total = |kind: usize| sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it[kind].0, all.1 + it[kind].1));
-        // A code for missing data that the file does not declare must not drown the real contrast, if there is any.
+        if let Some(tame) = ranges_without_wild_values(&sample, kept_bands) {
+            sample = measure(&windows, &tame)?;
+        }
+        let total = |kind: usize| sample.iter().map(|it| it.sums[kind]).fold((0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1));
+        // A code for missing data that the file does not declare, or any wild value, must not drown the real contrast.
         let [all, plain] = [0, 1].map(total);
         let (sum, count) = if plain.0 > 0.0 && all.0 > 2.0 * plain.0 { plain } else { all };
         // Where no window has any contrast, any difference is an edge.
@@ -118,6 +136,33 @@ impl Guide {
         }
         Ok(())
     }
+}
+
+/// What one window of the sample shows.
+struct Sampled {
+    /// The [sums](sum_of_squares) with all its pixels, and without codes for missing data and wild values.
+    sums: [(f64, f64); 2],
+    /// [Some](some_of) of the latter pixels' values, for each band.
+    values: Vec<Vec<f32>>,
+}
+
+/// The least and the greatest of a band's valid values, and then one in every `stride`. It is empty if there are none.
+fn some_of(band: &[f32], valid: &[bool], stride: usize) -> Vec<f32> {
+    let all = || band.iter().zip(valid).filter_map(|(&value, &is_valid)| is_valid.then_some(value));
+    [all().reduce(f32::min), all().reduce(f32::max)].into_iter().flatten().chain(all().step_by(stride)).collect()
+}
+
+/// One for each band, unless no band has a wild value.
+fn ranges_without_wild_values(sample: &[Sampled], bands: usize) -> Option<Vec<RangeInclusive<f32>>> {
+    let (mut ranges, mut has_wild_values) = (Vec::new(), false);
+    for band in 0..bands {
+        let windows = || sample.iter().filter_map(|it| it.values[band].split_first_chunk::<2>());
+        let extremes = Vec::from_iter(windows().flat_map(|(extremes, _)| *extremes));
+        let range = tame_range(windows().flat_map(|(_, some)| some).copied().collect(), &extremes, &[]);
+        has_wild_values |= !extremes.iter().all(|it| range.contains(it));
+        ranges.push(range);
+    }
+    has_wild_values.then_some(ranges)
 }
 
 /// The sum of `d^2` over the pairs of neighbours that have data, and their number.

@@ -80,6 +80,22 @@ def test_a_class_without_annotations_does_not_vanish_in_silence():
     run("label", write("without.tif", rasters.softmax(logits)), *options)
 
 
+@pytest.mark.parametrize("form", ["logits", "log probabilities", "percent", "other features"])
+def test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form(form):
+    truth, logits, _ = land(classes=4, lead=4)
+    chances = rasters.softmax(logits)
+    values = {"logits": logits, "log probabilities": np.log(chances), "percent": 100 * chances}
+    scores = write("scenes/a/features.tif", values.get(form, logits[[1, 2, 0, 3]]))
+    write("scenes/a/annotations.tif", np.where(truth < 3, truth, np.uint8(255)))
+    run("learn", "scenes", "--labels", 4, "-o", "weights.json")
+    command = ("label", scores, "--weights", "weights.json", "-o", "map.npy")
+    if form in values:
+        assert "band 4 would vanish" in rasters.refusal(*command)
+    else:
+        run(*command)
+        assert (np.load("map.npy") == truth)[truth < 3].mean() > 0.95
+
+
 def test_a_truths_255_is_a_class_if_the_map_names_it():
     truth, logits, _ = land(side=64)
     classes = [{"name": f"class {code}", "value": code} for code in (0, 128, 255)]

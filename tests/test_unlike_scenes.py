@@ -32,7 +32,7 @@ def write_scenes(role, first, second):
 
 
 @pytest.mark.parametrize("role", ["features", "guide"])
-@pytest.mark.parametrize("factors", [[1 / 255] * 3, [39] * 3, [257] * 3, [1, 1, 1 / 255]])
+@pytest.mark.parametrize("factors", [[1 / 255] * 3, [8] * 3, [16] * 3, [39] * 3, [257] * 3, [1, 1, 1 / 255]])
 def test_scenes_in_different_units_are_refused(role, factors):
     write_scenes(role, lambda image: image, lambda image: image * np.array(factors)[:, None, None])
     assert "different units" in refusal(*LEARN)
@@ -46,16 +46,26 @@ def with_a_collar(image):
 @pytest.mark.parametrize(
     "second",
     [
-        lambda image: 12 * image,
         lambda image: image * np.array([1, 1, 200])[:, None, None],
         with_a_collar,
         np.zeros_like,
     ],
-    ids=["snow", "heights", "collar", "black"],
+    ids=["heights", "collar", "black"],
 )
 def test_scenes_of_other_ground_are_not(second):
     write_scenes("features", lambda image: image, second)
     assert run(*LEARN)["scenes"] == 2
+
+
+def test_snow_among_reflectances_is_not_in_other_units():
+    write_scenes("features", lambda image: 4 * image, lambda image: 12 * 4 * image)
+    assert run(*LEARN)["scenes"] == 2
+
+
+@pytest.mark.known_bug("L224")
+def test_reflectances_out_of_a_thousand_and_out_of_ten_thousand_are_refused():
+    write_scenes("features", lambda image: 4 * image, lambda image: 40 * image)
+    assert "different units" in refusal(*LEARN)
 
 
 def test_weights_refuse_a_network_in_which_one_class_is_replaced():

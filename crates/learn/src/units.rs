@@ -121,6 +121,11 @@ impl Size {
     fn is_far_below(self, other: Size) -> bool {
         f64::from(self.median) < SIZE_MIN * f64::from(other.median)
     }
+
+    /// Whether these are bytes, and the other's are mostly too large for bytes, as reflectances and 12 bits are.
+    fn is_narrower_than(self, other: Size) -> bool {
+        self.is_whole && self.most <= 255.0 && other.median > 255.0 && other.median > 4.0 * self.median
+    }
 }
 
 /// Refuses scenes, each with its name and the sizes of its bands, that fall into groups with different units. One band
@@ -131,9 +136,12 @@ pub fn check_alike(scenes: &[(&str, Vec<Option<Size>>)]) -> Result<(), InputErro
         sorted.sort_by(|a, b| a.0.median.total_cmp(&b.0.median));
         for (&(small, one, smalls), &(large, other, larges)) in sorted.iter().zip(sorted.iter().skip(1)) {
             let pairs = || smalls.iter().zip(larges).filter_map(|(small, large)| small.zip(*large));
-            let are_all_apart = || pairs().count() > 2 && pairs().all(|(small, large)| small.is_far_below(large));
+            let are_all_apart = || {
+                pairs().count() > 2
+                    && pairs().all(|(small, large)| small.is_far_below(large) || small.is_narrower_than(large))
+            };
             let is_rescaled = small.most < 2.0 && !small.is_whole && large.is_whole && large.median > 10.0;
-            if small.is_far_below(large) && (is_rescaled || are_all_apart()) {
+            if (small.is_far_below(large) && is_rescaled) || are_all_apart() {
                 return Err(InputError::Invalid(format!(
                     "{one} and {other} seem to be in different units: band {} is usually about {} in the one, and {} \
                      in the other; convert all scenes to the same units. If they are right as they are, give \

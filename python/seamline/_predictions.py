@@ -158,8 +158,16 @@ class Predictions:
         if is_current and not len(stale):
             return
         note(is_removing=True)
+        if len(stale):
+            self._withdraw_array()
         self.array.folder.remove([self.array.key(part.top, part.left) for part in map(self.window, stale)])
         note(is_removing=False)
+
+    def _withdraw_array(self) -> None:
+        """Undoes `finish`, since other readers would take a missing window for one without data."""
+        # That mark counts only in a store that has never been finished.
+        self.folder.remove([MIXED_FILE] * self.is_finished() + [".zmetadata", ".zgroup"])
+        self.array.folder.remove([".zarray"])
 
     def tail(self, part: Window) -> bytes:
         return self.array.folder.tail(self.array.key(part.top, part.left))

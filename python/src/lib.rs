@@ -57,7 +57,7 @@ mod _native {
         jobs::{Cluster, Places, create_credentials, run},
         loan::{Loan, array_axes, array_coding, array_georeference},
         main,
-        raster::{Folder, Reader},
+        raster::{Folder, Reader, read_text},
         results::{NewFile, classes, evaluate, georeference, is_current, save_raster},
     };
 

@@ -1,5 +1,6 @@
 """Vector files and their flags are heeded in full, or refused."""
 
+import json
 import subprocess
 import sys
 
@@ -11,6 +12,7 @@ import shapely
 
 import rasters
 import seamline
+import stores
 
 pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore")]
 GRID = rasterio.Affine(10, 0, 500000, 0, -10, 4100000)
@@ -72,3 +74,26 @@ def test_degrees_are_not_taken_for_pixels(role, ending):
 def test_a_layer_in_pixels_lies_on_a_bare_array(name, crs, is_trusted):
     pins = draw(name, shapely.box(10, 5, 150, 30), crs)
     assert (seamline.label(LOGITS, scores="logits", pins=pins, trust_input=is_trusted).labels[5:30, 10:150] == 1).all()
+
+
+@pytest.mark.parametrize("role", ["pins", "aoi"])
+def test_a_map_is_updated_in_python_after_its_polygons_were_edited(role):
+    scores = rasters.write("scores.tif", LOGITS, transform=GRID)
+    for bottom, update in (20, False), (40, True):
+        drawn = draw("drawn.geojson", shapely.box(*GRID @ (10, bottom), *GRID @ (40, 10)))
+        seamline.label(scores, "map.tif", scores="logits", update=update, **{role: drawn})
+    added = rasters.read("map.tif")[20:40, 10:40]
+    assert (added == 1 if role == "pins" else added != 255).all()
+
+
+def test_a_legend_at_a_url_gives_the_classes_of_polygons(tmp_path):
+    classes = [{"name": name, "value": value} for name, value in zip("abc", (7, 8, 1), strict=True)]
+    (tmp_path / "legend.json").write_text(json.dumps({"classes": classes}))
+    scores = rasters.write("scores.tif", LOGITS, transform=GRID)
+    how = {"scores": "logits", "pins": draw("pins.gpkg", shapely.box(*GRID @ (10, 40), *GRID @ (40, 10)))}
+    with stores.web(tmp_path) as port:
+        url = f"http://127.0.0.1:{port}"
+        seamline.label(scores, "map.tif", legend=f"{url}/legend.json", **how)
+        with pytest.raises(seamline.BadInput, match="no such"):
+            seamline.label(scores, legend=f"{url}/absent.json", **how)
+    assert (rasters.read("map.tif")[10:40, 10:40] == 1).all()

@@ -5,7 +5,9 @@ import sys
 
 import numpy as np
 import pytest
+import rasterio
 import shapely
+import xarray
 import zarr
 from scipy import ndimage
 
@@ -103,8 +105,12 @@ def test_a_stopped_update_is_never_labeled_and_any_later_one_ends_it(then):
     second = changed(np.s_[70:80], np.s_[:])
     with pytest.raises(seamline.Failed):
         seamline.predict(Network(fails_after=3), second, "p.zarr", update=True, workers=1, **GRID)
-    with pytest.raises(seamline.BadInput, match="lacks 4 of its chunks"):
+    with pytest.raises(seamline.BadInput, match="lacks some of its chunks"):
         seamline.label("p.zarr", **READ)
+    for name in "p.zarr", "p.zarr/probabilities":
+        for read in xarray.open_zarr, rasterio.open, lambda it: zarr.open(it, mode="r"):
+            with pytest.raises((OSError, ValueError)):
+                read(name)
     last = {"the same image": second, "the first image": IMAGE, "a third image": changed(5, 5, second)}[then]
     seamline.predict(Network(), last, "p.zarr", update=True, **GRID)
     assert_is_of(last)

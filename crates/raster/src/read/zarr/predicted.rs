@@ -9,6 +9,8 @@ use serde::Deserialize;
 use super::pinned::Census;
 use super::surroundings;
 
+const PLAN_FILE: &str = "predict.json";
+
 /// That of a run which was limited to an area of interest.
 #[derive(Deserialize)]
 struct Plan {
@@ -31,17 +33,21 @@ impl Plan {
     }
 }
 
+/// Whether `predict` has written there. A store may deny what it lacks.
+pub fn is_begun(store: &Place) -> bool {
+    matches!(store.join(PLAN_FILE).open(), Ok(Some(_)))
+}
+
 pub fn check_has_all_windows(place: &Place, census: &Census) -> Result<(), InputError> {
     if census.absent == 0 {
         return Ok(());
     }
     let group = surroundings::group_of(place).filter(|_| place.file_name() == "probabilities");
-    let file = group.as_ref().unwrap_or(place).join("predict.json");
-    // A store may deny what it lacks.
-    if !matches!(file.open(), Ok(Some(_))) {
+    let store = group.as_ref().unwrap_or(place);
+    if !is_begun(store) {
         return Ok(());
     }
-    let plan = file.text()?.and_then(|text| serde_json::from_str::<Plan>(&text.as_str()).ok());
+    let plan = store.join(PLAN_FILE).text()?.and_then(|text| serde_json::from_str::<Plan>(&text.as_str()).ok());
     let missing = census.absent.saturating_sub(plan.map_or(0, |plan| plan.left_out(&census.span)));
     if missing > 0 {
         let fix = "copy it again, or repeat the call of predict that made it";

@@ -113,9 +113,8 @@ class Ground:
         shapely, theirs = library("shapely"), library("pyproj").CRS(crs)
         if theirs.is_engineering or theirs.name.startswith("Undefined"):
             return
-        points, boxes = shapely.get_coordinates(shapes), shapely.bounds(shapes)
-        largest = (boxes[:, 2:] - boxes[:, :2]).max() or np.ptp(points, axis=0).max()
-        look_like_degrees = largest < 1 and (abs(points) <= (360, 90)).all() and (points % 0.5).any()
+        points = shapely.get_coordinates(shapes)
+        look_like_degrees = (abs(points) <= (360, 90)).all() and (points % 0.5).any()
         if is_crs_chosen or look_like_degrees:
             fix = "give a file or an xarray that has one, or if it is drawn in pixels, say trust_input=True"
             raise BadInput(f"{name} is in {theirs.name}, and {self.name} has no georeference; {fix}")

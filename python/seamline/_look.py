@@ -11,7 +11,7 @@ import numpy as np
 from ._ancestry import is_cut
 from ._chunks import Array
 from ._errors import BadInput
-from ._metadata import Coding, Metadata, own_metadata
+from ._metadata import Coding, Metadata, by_their_numbers, own_metadata
 from ._sources import may_be_scaled
 
 # The rows and the columns that are looked at.
@@ -54,7 +54,9 @@ class Look:
         if coding.nodata is None and coding.valid_range is None and may_be_stacked(value):
             self.check_has_its_nodata(sample)
         if self.scores == "logits" and not coding.is_scaled and may_be_stacked(value):
-            self.check_has_its_scale(sample.reshape(len(sample), -1).astype(float))
+            self.check_has_its_scale(
+                sample.reshape(len(sample), -1).astype(float), 0 if is_stacked(value) else LEAD_MAX
+            )
 
     def check_is_unscaled(self, value: Any, values: Array, coding: Coding) -> None:
         """Decoding moves an xarray's scale from its `attrs` to its `encoding`. Arithmetic leaves it where it is."""
@@ -103,11 +105,11 @@ class Look:
             fault = f"has an area of {found} in every band, but no nodata value, which to_dataarray drops"
             raise self.refusal(fault, f"give the Dataset itself, or state it with .assign_attrs(nodata={found})")
 
-    def check_has_its_scale(self, pixels: Array) -> None:
+    def check_has_its_scale(self, pixels: Array, lead_max: float) -> None:
         """`to_dataarray` drops a scale too. A hard map, whose lead is the same everywhere, is as good at any scale."""
         pixels = np.sort(pixels[:, np.isfinite(pixels).all(axis=0)], axis=0)
         leads = (pixels[-1] - pixels[-2])[pixels[-1] > pixels[0]]
-        if (np.trunc(pixels) == pixels).all() and len(np.unique(leads)) > 2 and np.median(leads) > LEAD_MAX:
+        if (np.trunc(pixels) == pixels).all() and len(np.unique(leads)) > 2 and np.median(leads) > lead_max:
             fault = f"has whole logits that lie {np.median(leads):.0f} apart, but no scale, which to_dataarray drops"
             raise self.refusal(fault, "give the Dataset itself, or state it with .assign_attrs(scale_factor=...)")
 
@@ -125,3 +127,8 @@ def may_be_stacked(value: Any) -> bool:
     """Whether it is like what `to_dataarray` gives, which has the variables' names as a coordinate."""
     is_named = hasattr(value, "coords") and value.ndim == 3 and value[value.dims[0]].dtype.kind in "OUT"
     return is_named and not value.encoding
+
+
+def is_stacked(value: Any) -> bool:
+    """Whether such an array shows that it is one: by the default name of that dimension, or by GDAL's names for variables."""
+    return value.dims[0] == "variable" or by_their_numbers(value[value.dims[0]].values.tolist()) is not None

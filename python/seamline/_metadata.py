@@ -102,7 +102,7 @@ def own_metadata(value: Any, name: str) -> Metadata:
     dimensions = getattr(value, "dims", ())
     if not isinstance(dimensions, tuple):
         raise BadInput(f"{name} is a {type(value).__name__} that cannot be read as it is; open its file with xarray")
-    is_boolean = getattr(value, "dtype", None) == bool
+    is_boolean = str(getattr(value, "dtype", None)) == "bool"
     if not hasattr(value, "dtype") or not (hasattr(value, "attrs") or hasattr(value, "chunks")):
         value = numbers(value, name)
     attributes, fill_value = plain(dict(getattr(value, "attrs", {}))), None

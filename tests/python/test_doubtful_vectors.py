@@ -55,6 +55,16 @@ def test_a_road_that_is_narrower_than_a_pixel_shows_all_along(metres):
         assert (rasters.read(burnt)[rows, columns] == 1).all()
 
 
+def test_so_does_a_track_that_leaves_a_wide_yard():
+    like = rasters.write("scores.tif", LOGITS, transform=GRID)
+    yard = shapely.box(*GRID @ (5.7, 45.3), *GRID @ (45.3, 5.7))
+    track = shapely.LineString([GRID @ (40, 20.2), GRID @ (190, 27.9)]).buffer(1.5)
+    is_burnt = rasters.read(seamline.rasterize(draw("farm.gpkg", yard | track), like, "farm.tif")) == 1
+    columns = np.arange(40, 190)
+    assert is_burnt[np.interp(columns + 0.5, [40, 190], [20.2, 27.9]).astype(int), columns].all()
+    assert is_burnt[:, :45].sum() == 39 * 39
+
+
 def test_a_strip_of_whole_pixels_gets_no_others():
     like, strip = rasters.write("scores.tif", LOGITS, transform=GRID), shapely.box(*GRID @ (5, 21), *GRID @ (95, 20))
     assert (rasters.read(seamline.rasterize(draw("strip.gpkg", strip), like, "strip.tif")) == 1).sum() == 90

@@ -1,4 +1,4 @@
-"""Inputs that are misread, most of them because nothing is left in them of how they were made."""
+"""Inputs that keep little of how they were made. Those that are still misread keep nothing of it."""
 
 import contextlib
 import json
@@ -20,7 +20,6 @@ HOW = {"scores": "logits", "threads": 1}
 unless_refused = contextlib.suppress(seamline.BadInput)
 
 
-@pytest.mark.known_bug("Z13")
 def test_the_complement_of_a_band_does_not_take_its_name():
     with rasterio.open(rasters.write("a.tif", np.full((1, 20, 30), 0.1, np.float32)), "r+") as file:
         file.descriptions = ["water"]
@@ -45,7 +44,6 @@ def test_a_copied_slice_without_coordinates_lies_in_its_own_place():
         assert seamline.label(whole[:, 16:].copy(), **HOW).geotransform != rasters.TRANSFORM.to_gdal()
 
 
-@pytest.mark.known_bug("Q5")
 def test_a_stack_keeps_the_scale_of_its_variables():
     bands = {f"Band{at}": (("y", "x"), np.int16(4 * it), {"scale_factor": 0.25}) for at, it in enumerate(LOGITS, 1)}
     wanted = seamline.label(xarray.Dataset(bands), **HOW).labels
@@ -53,7 +51,6 @@ def test_a_stack_keeps_the_scale_of_its_variables():
         assert (seamline.label(xarray.Dataset(bands).to_dataarray("band"), **HOW).labels == wanted).all()
 
 
-@pytest.mark.known_bug("V12")
 def test_a_feature_of_several_degrees_is_not_taken_for_pixels():
     sicily = {"type": "Polygon", "coordinates": [[[12.4, 38.0], [15.6, 38.3], [15.1, 36.6], [12.4, 38.0]]]}
     Path("a.geojson").write_text(json.dumps({"type": "Feature", "properties": {"class": 1}, "geometry": sicily}))
@@ -73,3 +70,89 @@ def test_a_files_mask_outlasts_a_change_of_type():
         file.write_mask(np.tile(np.arange(60) >= 10, (60, 1)))
     with unless_refused:
         assert (seamline.label(rioxarray.open_rasterio("a.tif").astype("f4"), **HOW).labels == 255).sum() == 600
+
+
+@pytest.mark.parametrize("options", [{}, {"lock": False}])
+def test_a_lazy_change_of_type_does_not_lose_a_files_mask_in_silence(options):
+    rasters.write("a.tif", np.int16(LOGITS), mask=np.tile(np.arange(60) >= 10, (60, 1)))
+    unmasked, masked = (rioxarray.open_rasterio("a.tif", chunks=True, masked=it, **options) for it in (False, True))
+    with pytest.raises(seamline.BadInput, match="masked=True"):
+        seamline.label(unmasked.astype("f4") / 2, **HOW)
+    for sound in masked, unmasked.where(unmasked.x >= unmasked.x[10]):
+        assert (seamline.label(sound.astype("f4") / 2, **HOW).labels == 255).sum() == 600
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_a_file_of_zeros_and_ones_means_the_same_once_it_is_masked(is_loaded):
+    file = rasters.write("a.tif", np.uint8(LOGITS == LOGITS.max(0)), nodata=255)
+    masked = rioxarray.open_rasterio(file, masked=True)
+    models = file, masked.load() if is_loaded else masked
+    assert len({seamline.label(it, scores="probabilities", threads=1).score for it in models}) == 1
+
+
+def named(path, values, *names):
+    with rasterio.open(rasters.write(path, values), "r+") as file:
+        file.descriptions = names
+    return rioxarray.open_rasterio(path)
+
+
+def names_in_the_map_of(scores, **options):
+    seamline.label(scores, "map.tif", overwrite=True, **HOW | options)
+    return [it["name"] for it in seamline.areas("map.tif")["classes"] if it["pixels"]]
+
+
+@pytest.mark.parametrize("prepare", [lambda it: it, lambda it: it.load(), lambda it: it.chunk()[:, 5:, ::-1]])
+def test_bands_that_were_renumbered_or_joined_do_not_keep_the_names_of_others(prepare):
+    first = prepare(named("a.tif", LOGITS, "water", "trees", "town"))
+    second = prepare(named("b.tif", LOGITS[:, ::-1], "sand", "rock", "ice"))
+    assert "water" not in names_in_the_map_of(first.assign_coords(band=[0, 1, 2])[1:])
+    assert "trees" not in names_in_the_map_of(xarray.concat([first[:1], second[1:2]], "band"))
+    assert names_in_the_map_of(first[1:]) == ["trees", "town"]
+    assert names_in_the_map_of(first.copy(data=np.log(rasters.softmax(first.values)))) == ["water", "trees", "town"]
+
+
+@pytest.mark.known_bug("Z13")
+def test_nor_do_they_after_arithmetic():
+    renumbered = named("a.tif", LOGITS, "water", "trees", "town").assign_coords(band=[0, 1, 2])[1:]
+    with xarray.set_options(keep_attrs=True), unless_refused:
+        assert "water" not in names_in_the_map_of(renumbered / 2)
+
+
+@pytest.mark.known_bug("Q5")
+def test_a_stack_of_named_classes_keeps_their_scale():
+    pairs = zip("abc", LOGITS, strict=True)
+    bands = xarray.Dataset({name: (("y", "x"), np.int16(4 * it), {"scale_factor": 0.25}) for name, it in pairs})
+    wanted = seamline.label(bands, **HOW).labels
+    with unless_refused:
+        assert (seamline.label(bands.to_dataarray("band"), **HOW).labels == wanted).all()
+
+
+@pytest.mark.known_bug("V12")
+def test_a_box_of_whole_degrees_is_not_taken_for_pixels():
+    box = {"type": "Polygon", "coordinates": [[[12, 36], [16, 36], [16, 39], [12, 39], [12, 36]]]}
+    Path("a.geojson").write_text(json.dumps({"type": "Feature", "properties": {"class": 1}, "geometry": box}))
+    with pytest.raises(seamline.BadInput):
+        seamline.label(LOGITS, pins="a.geojson", **HOW)
+
+
+def test_each_array_that_is_misread_is_identical_to_a_sound_one():
+    def is_twin(mistake, sound):
+        encodings = [[it.encoding, *(it[name].encoding for name in sorted(it.coords))] for it in (mistake, sound)]
+        return mistake.identical(sound) and encodings[0] == encodings[1]
+
+    def placed(values):
+        return xarray.DataArray(values, dims=["band", "y", "x"]).rio.write_transform(rasters.TRANSFORM)
+
+    assert is_twin(placed(LOGITS)[:, 16:].copy(), placed(LOGITS[:, 16:].copy()))
+
+    whole = np.int16(4 * LOGITS)
+    files = rasters.write("a.tif", whole, mask=LOGITS[0] > 0), rasters.write("b.tif", whole)
+    assert is_twin(*(rioxarray.open_rasterio(it).astype("f4") for it in files))
+
+    bands = dict(zip("cab", whole, strict=True))
+    scaled = xarray.Dataset({name: (("y", "x"), it, {"scale_factor": 0.25}) for name, it in bands.items()})
+    assert is_twin(scaled.to_dataarray("band"), xarray.DataArray(whole, {"band": list(bands)}, ["band", "y", "x"]))
+
+    xarray.Dataset({name: (("y", "x"), it) for name, it in bands.items()}).to_zarr("a.zarr", zarr_format=2)
+    computed = xarray.open_zarr("a.zarr").compute().drop_encoding()
+    assert is_twin(computed, xarray.Dataset({name: (("y", "x"), bands[name]) for name in computed}))

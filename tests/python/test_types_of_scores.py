@@ -74,7 +74,7 @@ def test_booleans_are_the_probabilities_0_and_1(tmp_path, door, bands):
     for is_trusted in False, True:
         found = label(model, "probabilities", trust_input=is_trusted)
         assert np.array_equal(found.labels, wanted.labels) and found.score == wanted.score
-    beliefs = seamline.marginals(model, scores="probabilities", threads=1).marginals
+    beliefs = seamline.marginals(model, scores="probabilities", threads=1).probabilities
     assert np.isin(np.round(np.asarray(beliefs), 3), [0, 1]).all()
 
 

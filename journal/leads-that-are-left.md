@@ -8,18 +8,13 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 - A restore puts `.msk` in place after the map, so a kill leaves the map without it until `versions` runs. The other order would show the old map with that mask, and no storage changes two names at once.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
 - Under `never_beside` with `--tile 32`, an update stalled at 2.2% where a fresh run converged.
-- A pin on a class of float probability 0 gets a finite score.
 - Updates were not tried in object stores, on Ray, with large manifests, two at once, or under cuts of the network.
 
 ## Inputs and learning
 
-- A wild value that is no usual code for missing data still sets the scale of a guide, or of a graph's feature.
 - The nightly script does not notice a held-out scene whose polygons are newer than its raster.
 - On Dubai, `learn --scores` now has a boundary F-score of 0.575 and a road IoU of 0.429, where 0.588 and 0.435 had been published. Both miss the bars of `benches/learning_maps.py`.
-- Joining band 1 of one file to band 2 of another in xarray takes the first's names.
 - A file's mask is lost after `astype`, which leaves no trace of the file. One case each of int8 beside int32 in a mosaic, EPSG:4979, names in Latin-1 and infinite logits gave the right labels. Sliver polygons were not tried.
-- Of two byte classes of 0 and 255, the second tagged as alpha, one becomes holes.
-- A boolean one-hot array is read as 1/255, but as certain once it has a mask.
 - Nobody has attacked the fixes of tunnels, METIS under signals, tmpfs, the page or Ray.
 - A report of `unfamiliar: 1` refuses nothing by itself.
 
@@ -51,6 +46,5 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - A replica whose log is rejected after its duty has ended does not take the duty up again (Q26). `Replica::discard_stateless_log` shows how it could. Nobody has staged it.
 - A job that failed on a changed input and has lost copies is never archived (Q27). That costs only room, until it is forgotten.
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
-- Weights for one band named "water" accepted one named "building". A map of 20 unnamed classes is refused as a guide.
-- A large raster of percent with one stray byte above 100 passes for bytes.
+- A map of 20 unnamed classes is refused as a guide.
 - `test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone` once found a late part of a proof. The sweep runs in the background, and the test had waited only for the drafts to go. It now waits for both. That cause is by reading.

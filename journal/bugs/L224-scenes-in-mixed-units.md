@@ -9,3 +9,7 @@ A tester of learning and the numbers left this as a lead, and its fixer repeated
 **Tests.** `tests/test_unlike_scenes.py`.
 
 **Cost.** One more sample of each scene is read before learning.
+
+**Closer units, later.** Bytes against reflectances or 12 bits differ only 8 to 16 times. They are now refused if three bands are all bytes in one scene, and mostly too large for bytes in another. The old control for snow was just that, twelve times some bytes, so its successor multiplies reflectances.
+
+**Still open.** Reflectances out of 1,000 and out of 10,000 have the values of bare ground and of snow, and the sample sees nothing else. To compare the scenes class by class might tell them apart, and was not tried. A test is expected to fail.

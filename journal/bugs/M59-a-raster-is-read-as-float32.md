@@ -6,7 +6,7 @@
 
 **The fix.** Every report of such a job has `"read_as": "float32"`, and the summary says what that means. The numbers are still those of the float32 model. A folder of arrays is read as doubles, and has no such key. Nor has a raster of up to 16 bits whose whole numbers are used as they are.
 
-**What was not done.** To keep the doubles, every reader and the cache would need a second type. A refusal cannot tell logits that float32 has merged from a pixel whose classes were all masked with -1e9, which works today.
+**What was not done.** To keep the doubles, every reader and the cache would need a second type. A refusal cannot tell logits that float32 has merged from a pixel whose classes were all masked with -1e9, which works today. [That proved wrong](W15-logits-near-a-billion.md).
 
 **The test.** `test_fractions.py`: the reports say that a raster is read as float32.
 

@@ -11,3 +11,5 @@
 **Test.** `test_a_road_that_is_narrower_than_a_pixel_shows_all_along`.
 
 **Cost.** Such polygons get more pixels than before, and each takes two more intersections.
+
+**Tails, later.** What is left of a polygon after a morphological opening by one pixel is now drawn as a sliver, if it is over 16 pixels long. A shorter part is the tip of a corner, and goes by the centres as in GDAL. `test_so_does_a_track_that_leaves_a_wide_yard` shows it. Each long polygon that is not convex takes two buffers more.

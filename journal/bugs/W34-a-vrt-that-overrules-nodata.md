@@ -6,7 +6,7 @@
 
 **Cause.** Each file marks its own holes before the mosaic sees its pixels.
 
-**Fix.** Such a VRT is refused. To read it as GDAL does would label the holes of every VRT that was typed without a nodata value, which the manual had allowed. A file's mask still counts in a VRT that ignores it.
+**Fix.** Such a VRT is refused. To read it as GDAL does would label the holes of every VRT that was typed without a nodata value, which the manual had allowed. [A VRT that ignores a mask](a-vrt-that-ignores-a-mask.md) was mended later.
 
 **Test.** `tests/maps/test_nodata_of_vrts.py`.
 

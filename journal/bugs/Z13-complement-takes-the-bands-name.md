@@ -16,4 +16,8 @@ The same function misnames a Zarr whose bands were numbered from 0 and then cut:
 
 **Fixed.** A single `long_name` names none of several bands. The first try let it name no band at all, and the test of every door caught that. So `1 - p` alone, and the Zarr whose bands were numbered from 0, are **still open**.
 
-**Why the rest is hard.** Bands that were numbered from 0 and cut to 1, 2 have the same attributes and coordinates as the first two bands of a file. So has band 1 of one file joined to band 2 of another, and `1 - p` has those of `p * 1`. Only the values differ, and any values may be sound. The one rule that would end all three is that `long_name` names no class. It was not taken, since a file and its xarray would then give maps with different names, which the test of every door forbids. `test_the_complement_of_a_band_does_not_take_its_name` is expected to fail.
+**Why the rest is hard.** Bands that were numbered from 0 and cut to 1, 2 have the same attributes and coordinates as the first two bands of a file. So has band 1 of one file joined to band 2 of another, and `1 - p` has those of `p * 1`. Only the values differ, and any values may be sound. The one rule that would end all three is that `long_name` names no class. It was not taken, since a file and its xarray would then give maps with different names, which the test of every door forbids.
+
+**That argument missed two traces.** Renumbering and joining keep the encoding that names the file. So the middle of each band is now compared with that file, and a band whose ranks do not follow it loses its name. And arithmetic drops the encoding, so one band without any no longer names a class. A legend must still agree with its `long_name`. The costs are one more read of 64 x 64 pixels, and that `p / 255` gives a map without names.
+
+**Still open.** Renumbering followed by arithmetic, or any of the three once it is saved, leaves no trace. `test_nor_do_they_after_arithmetic` is expected to fail.

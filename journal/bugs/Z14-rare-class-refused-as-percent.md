@@ -12,4 +12,8 @@ Also, `learn --scores probabilities` refuses three scenes from one network if on
 
 **Test.** In `tests/python/test_near_misses.py`.
 
-**Fixed in part.** Before this refusal, a band of up to 2^29 pixels is read until a byte disproves it. That costs a true refusal some seconds. A larger band is still judged by its sample, and each scene alone: both are **open**.
+**Fixed in part.** Before this refusal, a band of up to 2^29 pixels is read until a byte disproves it. That costs a true refusal some seconds.
+
+**Scenes, later.** A scene of low bytes is now learned from if another shows the scale. So low percent among scenes of bytes would pass, unless it piles up below 100.
+
+**Still open.** A larger band is judged by its sample, and the message now says so. To read it whole would make a true refusal take hours. `test_a_rare_class_is_found_in_a_huge_band_of_bytes` is expected to fail.

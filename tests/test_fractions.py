@@ -410,10 +410,10 @@ def test_and_one_whose_ceiling_is_mostly_what_every_edge_must_pay(tmp_path):
 @pytest.mark.parametrize("goal", [jobs.label, jobs.marginals])
 @pytest.mark.parametrize("kind", ["float64", "int32"])
 def test_the_reports_say_that_a_raster_is_read_as_float32(tmp_path, goal, kind):
-    """M59. A float32 cannot tell these logits apart."""
-    logits = (1e9 + 5 * np.random.default_rng(0).normal(size=(50, 3))).astype(kind)
+    """M59. A float32 rounds these doubles, though too little for a refusal."""
+    logits = (1e4 + 5 * np.random.default_rng(0).normal(size=(50, 3))).astype(kind)
     assert goal(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits").done["read_as"] == "float32"
-    assert "read_as" not in goal(write_row(tmp_path / "folder", logits - 1e9, np.ones(49))).done
+    assert "read_as" not in goal(write_row(tmp_path / "folder", logits - 1e4, np.ones(49))).done
 
 
 @pytest.mark.parametrize("cheap", [0.06, pytest.param(0.006, marks=pytest.mark.known_bug("M29"))])

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_smaller_area_replaces_a_larger_one_only_if_that_is_asked_for`.
 
-**Cost.** The mask's distinct blocks are read once more, up to 2^28 pixels, beyond which the number is an estimate. A map that was written before this has no number, and is not protected.
+**Cost.** The mask's distinct blocks are read once more, up to 2^28 pixels, beyond which the number is an estimate. A map that was written before this has no number.
+
+**Checked later.** Such a map is protected too by now. A field was refused over a county that 34e2d569 had written, in each of the five formats, and 0.3.0 had no `--aoi`. Nothing of this bug is open.

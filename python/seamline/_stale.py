@@ -21,7 +21,11 @@ CORRELATION_MIN = 0.3
 
 def beside_its_file(value: Any) -> list[tuple[int, Array, Array]]:
     """For each band, its number, some of its values and those that its file has there. It is empty if that is not known."""
-    if getattr(value, "dims", ()) != ("band", "y", "x") or not set(value.dims) <= set(value.coords) or not value.size:
+    if (
+        getattr(value, "dims", ()) != ("band", "y", "x")
+        or not set(value.dims) <= set(getattr(value, "coords", ()))
+        or not value.size
+    ):
         return []
     with its_file(value) as file:
         numbers = value["band"].values.tolist()
@@ -56,13 +60,19 @@ def is_another_band(shown: Array, stored: Array) -> bool:
 
 def without_stale_names(value: Any) -> Any:
     """rioxarray's `long_name` outlasts renumbering, joining and arithmetic, after which it names other bands."""
-    if "long_name" not in value.attrs or "band" not in value.coords or value["band"].dtype.kind not in "iu":
+    if (
+        "long_name" not in value.attrs
+        or "band" not in getattr(value, "coords", ())
+        or value["band"].dtype.kind not in "iu"
+    ):
         return value
     names = np.atleast_1d(value.attrs["long_name"]).tolist()
     if len(names) == 1 and value["band"].size == 1 and not value.encoding:
         # It may be `1 - p`. Without its number the name gives no class its own, but a legend must still agree with it.
         return value.drop_vars("band")
-    others = {number for number, shown, stored in beside_its_file(value) if is_another_band(shown, stored)}
+    # A number that comes again gets no name anyway.
+    firsts = {number: (shown, stored) for number, shown, stored in reversed(beside_its_file(value))}
+    others = {number for number, both in firsts.items() if is_another_band(*both)}
     kept = ["" if number in others else name for number, name in enumerate(names, 1)]
     return value.assign_attrs(long_name=kept) if others else value
 
@@ -71,11 +81,10 @@ def check_computes_with_its_mask(value: Any, look: Look) -> None:
     """A lazy computation has dropped the encoding that names its files, but still reads them. If it is made of one
     unmasked file by arithmetic alone, nothing can have put that file's holes back.
     """
-    arrays, steps = (
-        [array for _, array in roots(value)],
-        getattr(getattr(value.variable._data, "dask", None), "layers", ()),
-    )
-    if look.is_trusted or value.encoding or len(arrays) != 1 or any(str(step).startswith("where") for step in steps):
+    if look.is_trusted or value.encoding or not hasattr(value, "coords") or value.chunks is None:
+        return
+    arrays, steps = [array for _, array in roots(value)], getattr(getattr(value.data, "dask", None), "layers", ())
+    if len(arrays) != 1 or any(str(step).startswith("where") for step in steps):
         return
     array = arrays[0]
     if type(array).__name__ != "RasterioArrayWrapper" or array.masked or array.vrt_params:

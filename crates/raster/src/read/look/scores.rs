@@ -208,11 +208,9 @@ impl OneByte {
         let (below, above) = (self.count(91, 100), self.count(101, 110));
         let is_smooth = below.min(above) > 0 && below <= PIXELS_MIN + (8 * above).min(2 * self.count(81, 90));
         let breaks_off = below >= 4 * PIXELS_MIN && self.distinct(91, 100) >= 8 && self.distinct(101, 110) <= 2;
-        let high = self.count(128, 255);
-        let are_few = match self.piles_up() {
-            true => STRAYS_ONE_IN * high <= below,
-            false => high < PIXELS_MIN && STRAYS_ONE_IN * high.max(1) <= self.count(51, 100),
-        };
+        let (beyond, high) = (self.count(101, 255), self.count(128, 255));
+        let are_few = (self.piles_up() && STRAYS_ONE_IN * high <= below)
+            || (beyond < PIXELS_MIN && STRAYS_ONE_IN * beyond.saturating_sub(1) + PIXELS_MIN <= self.count(51, 100));
         (!self.has_many_high_values() && (self.is_in_percent || breaks_off)) || (are_few && !is_smooth)
     }
 }

@@ -8,6 +8,8 @@
 
 **Not chosen.** A plain ratio would refuse Z14's one building, so where nothing piles up below 100, only up to 15 pixels are strays. A plain step at 100 would refuse the votes of eight trees, which have 96 and then 128.
 
+On chips of Dubai, it refuses all 32 bands of percent with one stray byte, and no more of 80 sound ones than before.
+
 **Tests.** `test_a_stray_byte_does_not_make_percent_pass_for_bytes`, and the two after it.
 
 **Cost.** A band with few different values has its whole sample read.

@@ -262,6 +262,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [I301. `areas` counted the holes of a `.png` as a class](I301-the-holes-of-a-png.md)
 - [I302. A `class` coordinate of 1, 2, 3 took a legend with the values 3, 1, 2](I302-a-coordinate-that-counts-from-one.md)
 - [I303. A guide's alpha of 65,280 was refused](I303-an-alpha-of-65280.md)
+- [I401. Python could not update a map after its polygons were edited](I401-edited-polygons-in-an-update.md)
+- [I402. A legend in a store could not name the classes of polygons](I402-a-legend-at-a-url.md)
+- [I403. A stopped update of `predict` opened as a whole array](I403-a-stopped-update-of-predict.md)
 - [I404. A result that was given as an argument lost its place and its classes](I404-a-result-as-an-argument.md)
 - [I405. A map that rasterio had opened lost its class names](I405-class-names-through-rasterio.md)
 - [I406. A tile or a scene whose name is not UTF-8 was left out](I406-a-name-in-latin-1.md)
@@ -466,6 +469,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [N69. An xarray's attributes were refused, or believed too readily](N69-attributes-that-were-believed.md)
 - [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)
 - [N73, N74. An xarray's bands were read in another order than the one meant](N73-N74-two-orders-of-the-bands.md)
+- [N80. A pin on a class of probability 0 gets a finite score (open)](N80-a-pin-on-probability-0.md)
+- [N81, N82. Two limits of learning (open)](N81-N82-limits-of-learning.md)
 - [A new node with an empty disk split a healthy cluster of 0.3.0](O1-an-empty-node-split-an-old-cluster.md)
 - [A job that was publishing at an upgrade replaced a later map](O2-an-old-job-replaced-a-later-map.md)
 - [After an upgrade, a map went to whoever once had its name](O3-a-map-went-to-whoever-once-had-its-name.md)
@@ -687,6 +692,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
 - [W9: a result was refused as lost while its copies were only out of reach](W9-lost-or-only-out-of-reach.md)
+- [W15. Logits near a billion lost their differences](W15-logits-near-a-billion.md)
 - [W31: GDAL cannot place a rotated Zarr, and a vertical CRS is dropped](W31-rotated-zarrs-and-heights.md)
 - [W34. A VRT that overruled a file's nodata value was misread](W34-a-vrt-that-overrules-nodata.md)
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
@@ -737,16 +743,23 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A store that took 4.5 s for each answer stopped the cluster](a-slow-store-stopped-the-cluster.md)
 - [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
 - [One node with a stray `--store` bound the cluster to it](a-stray-store-bound-the-cluster.md)
+- [A file's mask made holes in a VRT that ignores it](a-vrt-that-ignores-a-mask.md)
 - [An automatic recovery passed over a damaged backup](an-automatic-recovery-passed-over-a-damaged-backup.md)
 - [A wish for an earlier round held up the remaking of a result](an-earlier-round-held-up-a-lost-result.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
 - [An output with `SlowDown` in its name hung](an-output-named-slowdown.md)
 - [A withdrawal that was never confirmed undid a later share](an-unconfirmed-withdrawal-undid-a-share.md)
 - [A missing bucket, and keys that may not list, were not refused](an-unfit-store-was-not-refused.md)
+- [Booleans were read as rounded bytes](booleans-as-bytes.md)
 - [Centres that began at the transform's corner were taken for corners](corners-or-centres.md)
 - [Damage to the backup lasted until a recovery met it](damage-to-the-backup-lasted.md)
 - [`drain` counted workers as machines](drain-counted-workers.md)
 - [Evidence of two samples was read as one](evidence-of-two-samples.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)
+- [Weights for water took a band of buildings](one-band-of-another-class.md)
 - [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)
+- [One stray byte made percent pass for bytes](percent-with-a-stray-byte.md)
 - [In the tests, Ray's head sent requests beyond the machine](ray-in-the-tests-reached-out.md)
+- [Which of N55, Q4, Q5 and V12 leave a trace](traces-that-were-left.md)
+- [The second of two hard classes became a mask](two-hard-classes-and-alpha.md)
+- [A wild value set the scale of a guide or a feature](wild-values.md)

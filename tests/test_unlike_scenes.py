@@ -32,7 +32,7 @@ def write_scenes(role, first, second):
 
 
 @pytest.mark.parametrize("role", ["features", "guide"])
-@pytest.mark.parametrize("factors", [[1 / 255] * 3, [39] * 3, [257] * 3, [1, 1, 1 / 255]])
+@pytest.mark.parametrize("factors", [[1 / 255] * 3, [8] * 3, [16] * 3, [39] * 3, [257] * 3, [1, 1, 1 / 255]])
 def test_scenes_in_different_units_are_refused(role, factors):
     write_scenes(role, lambda image: image, lambda image: image * np.array(factors)[:, None, None])
     assert "different units" in refusal(*LEARN)
@@ -46,16 +46,26 @@ def with_a_collar(image):
 @pytest.mark.parametrize(
     "second",
     [
-        lambda image: 12 * image,
         lambda image: image * np.array([1, 1, 200])[:, None, None],
         with_a_collar,
         np.zeros_like,
     ],
-    ids=["snow", "heights", "collar", "black"],
+    ids=["heights", "collar", "black"],
 )
 def test_scenes_of_other_ground_are_not(second):
     write_scenes("features", lambda image: image, second)
     assert run(*LEARN)["scenes"] == 2
+
+
+def test_snow_among_reflectances_is_not_in_other_units():
+    write_scenes("features", lambda image: 4 * image, lambda image: 12 * 4 * image)
+    assert run(*LEARN)["scenes"] == 2
+
+
+@pytest.mark.known_bug("L224")
+def test_reflectances_out_of_a_thousand_and_out_of_ten_thousand_are_refused():
+    write_scenes("features", lambda image: 4 * image, lambda image: 40 * image)
+    assert "different units" in refusal(*LEARN)
 
 
 def test_weights_refuse_a_network_in_which_one_class_is_replaced():
@@ -77,6 +87,25 @@ def test_weights_refuse_a_network_in_which_one_class_is_replaced():
         [named("eau", "arbres", "ville")],
         ["ice.tif", "--trust-input"],
     ]
+    assert len({run("label", *model, *options)["digest"] for model in sound}) == 1
+
+
+def test_weights_for_one_band_refuse_that_of_another_class():
+    truth, logits, _ = land(side=64, classes=2)
+
+    def named(name):
+        with rasterio.open(write(f"{name}.tif", logits[1:] - logits[:1]), "r+") as file:
+            file.descriptions = [name]
+        return f"{name}.tif"
+
+    scene = (named("water_prob"), "--annotations", write("truth.tif", truth))
+    run("learn", *scene, "--scores", "logits", "-o", "weights.json")
+    options = ("--weights", "weights.json", "-o", "map.npy", "--overwrite")
+    for name in "building", "building_prob", "no_water":
+        assert f'"{name}"' in refusal("label", named(name), *options)
+    Path("legend.json").write_text(json.dumps({"classes": [{"name": "terre"}, {"name": "eau"}]}))
+    sound = [[named(it)] for it in ("Water", "p_water", "water 2024-05-01", "Band 1", "probability")]
+    sound += [named("eau"), "--legend", "legend.json"], ["building.tif", "--trust-input"]
     assert len({run("label", *model, *options)["digest"] for model in sound}) == 1
 
 

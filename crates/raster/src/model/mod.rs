@@ -34,7 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::network::ScoreRecipe;
 use self::network::{Filter, Network};
-use crate::read::{STRIPE_BYTES, TILE_SIDE};
+use crate::read::{STRIPE_BYTES, Scrutiny, TILE_SIDE};
 use crate::{Legend, Raster};
 pub use area::Area;
 pub use calibration::Calibration;
@@ -101,8 +101,18 @@ impl ScoreKind {
     /// Settles which of a raster's bands are classes and which of its pixels are holes, if it holds such scores. Unless it
     /// `is_trusted`, it is refused if it looks like something else. A `window` that is to be solved is looked at first.
     pub fn take(self, raster: Raster, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+        self.take_with(raster, window, if is_trusted { Scrutiny::Trusted } else { Scrutiny::Alone })
+    }
+
+    pub(crate) fn take_with(
+        self,
+        raster: Raster,
+        window: Option<Rect>,
+        scrutiny: Scrutiny,
+    ) -> Result<Raster, InputError> {
+        let raster = if self == ScoreKind::Probabilities { raster.with_certain_booleans() } else { raster };
         self.check_bands(&raster)?;
-        raster.into_scores(self == ScoreKind::Logits, window, is_trusted)
+        raster.into_scores(self == ScoreKind::Logits, window, scrutiny)
     }
 
     fn check_bands(self, raster: &Raster) -> Result<(), InputError> {
@@ -254,7 +264,8 @@ impl Scored {
             ..steps.remainders(is_whole && self.kind == ScoreKind::Logits && self.temperature > 0.0)
         });
         let open_guide = || self.guide.as_ref().map(|it| it.raster.open().map(|image| (it.clone(), image))).transpose();
-        let (guide, raster) = seamline_store::together(open_guide, || self.raster.opened());
+        let (guide, raster) =
+            seamline_store::together(open_guide, || self.raster.opened_as_scores(self.kind == ScoreKind::Logits));
         let guide = guide?;
         let scores = Scores::new(Converter::new(raster?, quantiser, self.scale.steps()), score_shift);
         let shape = self.shape();
@@ -264,7 +275,8 @@ impl Scored {
             ScoredGrid { scores, shape, has_holes, penalty, strength, keeps_edges, score_shift, remainders, guide };
         let Some((filter, guide)) = filter else { return Ok(Arc::new(plain)) };
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
-        let scores = filter.open(Network::new(self.raster.open()?, self.kind, is_whole), guide);
+        let stored = Arc::new(self.raster.opened_as_scores(self.kind == ScoreKind::Logits)?);
+        let scores = filter.open(Network::new(stored, self.kind, is_whole), guide);
         Ok(Arc::new(FilteredGrid { plain, scores, steps: self.scale.steps().ok_or_else(no_export)?, isa }))
     }
 }

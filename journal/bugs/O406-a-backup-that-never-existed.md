@@ -11,3 +11,5 @@
 **Test.** `test_a_voter_may_be_lost_in_the_restart_that_adds_a_store`.
 
 **Cost.** None. Survivors that may be behind still wait for `--skip-unreadable`, or for a start without the flag.
+
+**Partly open.** The finder's own test still fails, and is expected to, in `tests/cluster/test_adding_a_store_without_a_voter.py`. Our guess, unconfirmed, is that its nodes die before they have recorded that they have served.

@@ -252,8 +252,9 @@ impl State {
     pub fn completed(mut self, mut is_unused: impl FnMut(KeptId, &Version) -> bool) -> State {
         let last_completed = self.version().saturating_sub(std::mem::take(&mut self.uncompleted));
         self.current.iter_mut().for_each(|it| it.companion_of = None);
-        let versions = self.spares().map(|(_, version)| version).chain(&self.current);
-        let last_converged = versions.filter(|it| !it.is_provisional).map(|it| it.number).max();
+        let versions = || self.spares().map(|(_, version)| version).chain(&self.current);
+        let is_undone = |it: &Version| it.undoes.is_none() && versions().any(|later| later.undoes == Some(it.rank()));
+        let last_converged = versions().filter(|it| !it.is_provisional && !is_undone(it)).map(|it| it.number).max();
         for (id, version) in Vec::from_iter(self.earlier.extract_if(.., |(id, _)| id.version < last_completed)) {
             if Some(version.number) != last_converged && !version.is_foreign && is_unused(id, &version) {
                 self.expiries.insert(0, (id, self.at.number));

@@ -1,0 +1,9 @@
+# X444. In a store like MinIO, a failed run leaves its first confidence, or an empty file
+
+**Found by** a tester who attacked the fixes of publishing.
+
+**How it shows.** A wrong or broken output after one failed write (promises 44 and 101; outputs.md: "the new one goes if there was none"). The mock store ignores the conditions of deletions, as MinIO does. A map has no confidence, and a run with `--confidence` cannot commit its map. A `sure.zarr` stays beside the old map. The error does not say so, and `seamline versions` does not mend it. A `sure.tif` or `sure.vrt` becomes an object of 0 bytes. The next run replaces either.
+
+**Cause.** A gap in today's "Let anybody undo a confidence whose map never comes", and no regression. For a Zarr, `vacate` is refused, and `undo_orphans` takes that for success, so `give_up` adds no warning. For a file, `Objects::delete` puts a tombstone. A warning and a sentence in outputs.md may be all that is safe.
+
+**Open.** No fix has been tried. `test_a_failed_run_leaves_no_confidence_or_says_so` is expected to fail.

@@ -1,0 +1,9 @@
+# X446. The same window of the same area is refused
+
+**Found by** a tester who attacked the fixes of publishing.
+
+**How it shows.** Sound use is refused, and nothing is lost (promise 119 asks for `--overwrite` only for a part of a map). An area reaches beyond a window. `label --aoi --window` writes a map, and `fetch --window` of a job with the same area is then refused there, in every format tried. For a `.tif` that was seen with an area inside the window too. For a `.npy` or a `.png` the other order is refused too, and so is an unchanged `label` command whose output the program wrote before today: "it holds the map of an area of 2400 pixels, and --aoi leaves only 1200". It holds 1,200. One `--overwrite` gets past it.
+
+**Cause.** Today's "Count an area of interest only within the window". `is_same_area` wants the same frame and count, which a windowed job and a whole one do not have, and `old_footprint` measures only rasters again.
+
+**Open.** No fix has been tried. We kept that change, since it ends a loss. `test_a_label_and_a_fetch_of_one_window_replace_each_other` is expected to fail.

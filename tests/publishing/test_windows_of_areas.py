@@ -1,0 +1,23 @@
+"""The same window of the same area is no part of itself. For tests/publishing."""
+
+import numpy as np
+import pytest
+
+import jobs
+import rasters
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.mark.parametrize(("name", "order"), [("map.tif", 1), ("map.npy", -1)])
+@pytest.mark.parametrize(
+    "is_mixed", [pytest.param(True, marks=pytest.mark.known_bug("X446")), pytest.param(False, id="control")]
+)
+def test_a_label_and_a_fetch_of_one_window_replace_each_other(disk, nights, tmp_path, is_mixed, name, order):
+    transform = rasters.TRANSFORM * rasters.Affine.translation(100, 0)
+    area = rasters.write(tmp_path / "area.tif", np.ones((12, 400), np.uint8), transform=transform)
+    label, state = (*nights[0].plain, "--aoi", area), ("--state", tmp_path / "state")
+    jobs.succeed(*label, *state, "-o", tmp_path / "whole.npy")
+    first, other = [label, ("fetch", *state)][::order]
+    for command in first, other if is_mixed else first:
+        jobs.output_of(disk.run(*command, "--window", "0,0,12x200", "-o", disk.url(name)))

@@ -721,6 +721,13 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X404. A refused first try made a store doubt every network](X404-a-refused-first-try.md)
 - [X405. An unchanged script got another fingerprint](X405-an-unchanged-script-with-another-fingerprint.md)
 - [X406. The fingerprint missed edits of the user's own code](X406-edits-that-the-fingerprint-missed.md)
+- [X441. A job is done although its link has led into an unmounted share](X441-a-link-into-an-unmounted-share.md)
+- [X442. An undone confidence costs the last converged map its own](X442-an-undone-confidence-counts-as-converged.md)
+- [X443. A link to another output that is not there yet makes the program panic](X443-a-link-to-another-output.md)
+- [X444. In a store like MinIO, a failed run leaves its first confidence, or an empty file](X444-an-undo-in-a-store-like-minio.md)
+- [X445. The confidence of a map that is in place is undone](X445-an-undo-beside-the-new-map.md)
+- [X446. The same window of the same area is refused](X446-the-same-window-of-an-area-is-refused.md)
+- [X461. A stale machine of a missed recovery lifts a suspension, and a revoked token works](X461-a-missed-recovery-lifts-a-suspension.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

@@ -13,8 +13,7 @@ from vouching import call, etcd
 
 
 def await_copy(cluster, name, user):
-    files = lambda: cluster.disk(name).glob("files/*")
-    rig.until(lambda: any(f'"{user}"'.encode() in it.read_bytes() for it in files()), f"{name}'s copy of {user}")
+    rig.until(lambda: cluster.has_written(name, f'"{user}"'.encode()), f"{name}'s copy of {user}")
 
 
 def session(cluster, name, token):
@@ -122,7 +121,9 @@ def test_with_the_users_own_etcd_only_nodes_with_their_disks_rule_out_a_lost_rev
     theirs.control("snapshot", "restore", tmp_path / "snapshot", *theirs.member)
     with theirs.running():
         cluster.start(*cluster.pids)
-        outcome = json.loads(rig.succeed("cluster", "recover", cluster.folder, "--json"))
+        # Until a node has noticed the restore, there is nothing to recover.
+        recover = lambda: json.loads(rig.succeed("cluster", "recover", cluster.folder, "--json"))
+        outcome = rig.until(lambda: (it := recover())["recovered"] and it, "the recovery")
         assert outcome["suspended_users"] == (["ada", "eve"] if emptied else [])
         wanted = [503, 503] if emptied else [200, 401]
         rig.until(lambda: [session(cluster, "n3", token) for token in (ada, eve)] == wanted, f"the answers {wanted}")

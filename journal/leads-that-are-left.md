@@ -45,3 +45,8 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
 - A map of 20 unnamed classes is refused as a guide.
 - `test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone` once found a late part of a proof. The sweep runs in the background, and the test had waited only for the drafts to go. It now waits for both. That cause is by reading.
+- Nobody has attacked the dropping of spare copies under faults on real nodes. Its census asks only eight nodes, and former segments that cannot be imported count against `--disk`.
+- Three runs of the promise check had breaches on an overloaded machine, which nobody has explained: a publication that stood still for 41 s (seed 81011), streams silent for over 1 s (81013), and a lost result out of reach for 80 s (81014).
+- The fix of W9 is shown only in the simulator, and that of X206 only with a stand-in for an old program.
+- An undo copies the old confidence, so a full quota may keep a cancelled job from ending.
+- `user list` cannot show that a recovery has lost a new token's replacement of a leaked one.

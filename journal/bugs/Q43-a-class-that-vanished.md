@@ -12,6 +12,6 @@ Logits look like any other features, so for them there is only the report. Learn
 
 **Cost.** One more sample before such a job.
 
-**Logits, later.** The weights themselves tell logits from other features: several classes win wherever their own band leads. Such features are now refused too, if some of their values are negative, and so are probabilities in percent. `test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form` shows it.
+**An attempt for logits, undone.** The weights themselves tell logits from other features: several classes win wherever their own band leads. We refused such features too, and percent. But the nightly script then ended at tonight's weights, where it should keep last night's, and three of its tests failed. The script must first take that refusal for a lost comparison. `test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form` is expected to fail.
 
 **Still open.** Logits that were shifted above 0 are not refused, since in an image of three bands sand may lead in red and trees in green. `test_a_class_does_not_vanish_from_logits_in_bytes` is expected to fail.

@@ -721,6 +721,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X404. A refused first try made a store doubt every network](X404-a-refused-first-try.md)
 - [X405. An unchanged script got another fingerprint](X405-an-unchanged-script-with-another-fingerprint.md)
 - [X406. The fingerprint missed edits of the user's own code](X406-edits-that-the-fingerprint-missed.md)
+- [X421. An uneven result is moved again and again](X421-uneven-results-never-rest.md)
 - [X441. A job is done although its link has led into an unmounted share](X441-a-link-into-an-unmounted-share.md)
 - [X442. An undone confidence costs the last converged map its own](X442-an-undone-confidence-counts-as-converged.md)
 - [X443. A link to another output that is not there yet makes the program panic](X443-a-link-to-another-output.md)
@@ -728,6 +729,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X445. The confidence of a map that is in place is undone](X445-an-undo-beside-the-new-map.md)
 - [X446. The same window of the same area is refused](X446-the-same-window-of-an-area-is-refused.md)
 - [X461. A stale machine of a missed recovery lifts a suspension, and a revoked token works](X461-a-missed-recovery-lifts-a-suspension.md)
+- [X462. A machine that hears of a recovery under 0.5.0 does not take part after its upgrade](X462-an-old-node-strips-the-identity.md)
+- [X463. A machine of an abandoned recovery still halts the cluster if it returns in a restart](X463-a-returning-machine-halts-a-restart.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

@@ -6,4 +6,4 @@
 
 **Cause.** Today's "Write through a link whose target is not there yet" caused the false `done`. `Log::unread` now follows such a link, but `real_name` does not. So `mount_points` notes the mount of the link, which stays, and `claim_again` takes the folder for one that was emptied. X443 has the same cause. The failure is older, and also hits a link whose target was there at the submission: a link into a missing folder is `Unusable` and not `Unseen`, even for one who has a claim.
 
-**Fix.** `real_name` follows such a link, at the cost of one more look. The failure for a missing folder is **open**, and no fix has been tried. Both are cases of `test_a_job_waits_for_the_share_behind_its_link`.
+**Fix.** That change was undone, which ends the false `done`. The failure is **open**, and no fix has been tried. `test_a_job_waits_for_the_share_behind_its_link` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause.** Today's "Write through a link whose target is not there yet". `real_name` still stops at such a link, so `check_apart` sees two names. The names that a cluster keeps for an earlier job, by `name_of`, rest on it too. See X441.
 
-**Fix.** That of X441. The test is `test_two_outputs_are_not_one_file`.
+**Fix.** That change was undone. Letting `real_name` follow such a link had mended this and the false `done` of X441. The test is `test_two_outputs_are_not_one_file`.

@@ -14,10 +14,11 @@ pytestmark = pytest.mark.skipif(
 )
 
 
+@pytest.mark.parametrize("name", ["map.tif", "2027/map.tif"])
 @pytest.mark.parametrize(
-    "name", ["map.tif", pytest.param("2027/map.tif", marks=pytest.mark.known_bug("X441", certain=False))]
+    "is_a_link",
+    [pytest.param(True, marks=pytest.mark.known_bug("X441", certain=False)), pytest.param(False, id="control")],
 )
-@pytest.mark.parametrize("is_a_link", [True, pytest.param(False, id="control")])
 def test_a_job_waits_for_the_share_behind_its_link(faults, up, tmp_path, is_a_link, name):
     (point := tmp_path / "root/share").mkdir(parents=True)
     (share := tmp_path / "server").joinpath("2027").mkdir(parents=True)

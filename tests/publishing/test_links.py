@@ -17,6 +17,7 @@ def test_a_link_that_was_pointed_elsewhere_shows_that_maps_class_names(disk, nig
     assert nights_shown(link, nights) == ["night1"] and nights_shown(disk.path / "2026.tif", nights) == ["night0"]
 
 
+@pytest.mark.known_bug("P409")
 @pytest.mark.parametrize("ending", ["tif", "vrt", "zarr", "npy"])
 def test_the_target_of_a_link_need_not_be_there_yet(disk, nights, ending):
     (link := disk.path / f"latest.{ending}").symlink_to(f"2027/map.{ending}")

@@ -132,7 +132,6 @@ impl Log {
         let layout = match &named {
             Place::Path(path) => match access::target_of_link(path).map_err(|why| unusable(&why))? {
                 Some(target) => Layout { out: Place::Path(target), link: Some(named) },
-                None if path.is_symlink() => return Err(unusable(&"it is a link into a folder that is not there")),
                 None => Layout { out: named, link: None },
             },
             Place::Url(_) if named.is_on_the_web() => return Err(unusable(&"only paths and object stores can be")),

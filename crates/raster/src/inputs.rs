@@ -299,7 +299,7 @@ pub fn real_name(name: &Path) -> io::Result<PathBuf> {
     }
     let path = std::path::absolute(name).unwrap_or(name.into());
     for start in path.ancestors() {
-        if let Some(real) = access::real(start)?.map_or_else(|| access::target_of_link(start), |it| Ok(Some(it)))? {
+        if let Some(real) = access::real(start)? {
             return Ok(real.components().chain(path.components().skip(start.components().count())).collect());
         }
     }

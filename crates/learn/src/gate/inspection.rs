@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_model::{Grid, Image, InputError, Isa, Patch, Pixels, Rect, Sampler, Scene};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect, Sampler, Scene};
 
 use super::Gate;
 use super::texture::{CELL, cells_of};
@@ -113,12 +113,11 @@ impl Recipe {
         Ok(())
     }
 
-    /// A class that `is_absent` from some weights, although an area of these features is a network's scores that often
-    /// favour it. `scored` is what those weights make of the image.
+    /// A class that `is_absent` from some weights, although an area of these features is a network's probabilities
+    /// that often favour it.
     pub fn vanishing_class(
         &self,
         image: &dyn Image,
-        scored: &dyn Grid,
         area: Rect,
         is_absent: &[bool],
     ) -> Result<Option<usize>, InputError> {
@@ -126,42 +125,17 @@ impl Recipe {
         if self.bands.len() != labels || !is_absent.contains(&true) {
             return Ok(None);
         }
-        let (sample, mut wins) = (sample(image, area, false)?, vec![0; labels]);
-        let pixels = || sample.iter().flat_map(|it| &it.pixels).map(|(_, pixel)| pixel);
-        let is_a_distribution = |pixel: &Vec<f32>| {
+        let mut wins = vec![0; labels];
+        for (_, pixel) in sample(image, area, false)?.into_iter().flat_map(|sampled| sampled.pixels) {
             let adds_up = |total: &f32| (pixel.iter().sum::<f32>() / total - 1.0).abs() < 0.05;
-            pixel.iter().all(|&value| value >= 0.0)
-                && [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0].iter().any(adds_up)
-        };
-        // In an image too, each class may be brightest in a band of its own. But no light is negative.
-        let may_be_logits = pixels().flatten().filter(|&&value| value < 0.0).count() > pixels().count() / 10;
-        if !(pixels().all(is_a_distribution) || (may_be_logits && follow_bands(scored, &sample, is_absent)?)) {
-            return Ok(None);
+            if pixel.iter().any(|&value| value < 0.0) || ![1.0, 255.0].iter().any(adds_up) {
+                return Ok(None);
+            }
+            (0..labels).max_by(|&a, &b| pixel[a].total_cmp(&pixel[b])).into_iter().for_each(|best| wins[best] += 1);
         }
-        pixels().for_each(|pixel| wins[best_band(pixel)] += 1);
         let least = wins.iter().sum::<usize>() / 100;
         Ok((0..labels).find(|&label| is_absent[label] && wins[label] > least))
     }
-}
-
-fn best_band(pixel: &[f32]) -> usize {
-    (0..pixel.len()).max_by(|&a, &b| pixel[a].total_cmp(&pixel[b])).expect("a pixel has a band")
-}
-
-/// Whether weights treat the bands as their classes' logits: several classes win nearly wherever their own band leads.
-fn follow_bands(scored: &dyn Grid, sample: &[Sampled], is_absent: &[bool]) -> Result<bool, InputError> {
-    let (labels, mut patch) = (is_absent.len(), Patch::default());
-    let (mut leads, mut wins) = (0, vec![0; labels]);
-    for Sampled { window, pixels } in sample {
-        scored.read(*window, &mut patch)?;
-        for (at, band) in pixels.iter().map(|(at, pixel)| (at, best_band(pixel))).filter(|&(_, band)| !is_absent[band])
-        {
-            let scores = &patch.scores[at * labels..][..labels];
-            leads += 1;
-            wins[band] += usize::from(scores.iter().all(|&score| score <= scores[band]));
-        }
-    }
-    Ok(3 * wins.iter().sum::<usize>() > 2 * leads && wins.iter().filter(|&&wins| wins > leads / 20).count() > 1)
 }
 
 fn check_units(image: &dyn Image, area: Rect, bands: &[Band]) -> Result<(), InputError> {

@@ -120,6 +120,7 @@ pub struct Attestation {
 
 /// The arbiter's answer.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "a ruling is never stored, and nearly always the large one")]
 pub enum Ruling {
     /// It has the attestation, and this is its content.
     Accepted(Attested),

@@ -731,6 +731,10 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X461. A stale machine of a missed recovery lifts a suspension, and a revoked token works](X461-a-missed-recovery-lifts-a-suspension.md)
 - [X462. A machine that hears of a recovery under 0.5.0 does not take part after its upgrade](X462-an-old-node-strips-the-identity.md)
 - [X463. A machine of an abandoned recovery still halts the cluster if it returns in a restart](X463-a-returning-machine-halts-a-restart.md)
+- [X481. Sound bands lose their names, and a legend in another order passes](X481-sound-bands-lose-their-names.md)
+- [X482. A standardised image is taken for logits](X482-a-standardised-image-is-taken-for-logits.md)
+- [X483. Weights for water2023 refuse water2024](X483-one-band-of-another-year-is-refused.md)
+- [X484. Stale names of bands still pass after ordinary steps](X484-stale-names-pass-after-ordinary-steps.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

@@ -21,3 +21,5 @@ The same function misnames a Zarr whose bands were numbered from 0 and then cut:
 **That argument missed two traces.** Renumbering and joining keep the encoding that names the file. So the middle of each band is now compared with that file, and a band whose ranks do not follow it loses its name. And arithmetic drops the encoding, so one band without any no longer names a class. A legend must still agree with its `long_name`. The costs are one more read of 64 x 64 pixels, and that `p / 255` gives a map without names.
 
 **Still open.** Renumbering followed by arithmetic, or any of the three once it is saved, leaves no trace. `test_nor_do_they_after_arithmetic` is expected to fail.
+
+**Undone.** The comparison with the file's values [took sound bands' names away](X481-sound-bands-lose-their-names.md). Only the rule for a single band is left.

@@ -13,10 +13,6 @@ from ._sources import its_file
 
 # So many rows and columns from its middle are compared.
 SIDE = 64
-# Fewer pixels than this show nothing.
-PIXELS_MIN = 16
-# A band that was scaled, or put through a softmax, still has this correlation with what it was.
-CORRELATION_MIN = 0.3
 
 
 def beside_its_file(value: Any) -> list[tuple[int, Array, Array]]:
@@ -51,15 +47,8 @@ def has_its_files_values(value: Any) -> bool:
     return any(stored.any() for *_, stored in bands) and all((shown == stored).all() for _, shown, stored in bands)
 
 
-def is_another_band(shown: Array, stored: Array) -> bool:
-    if len(shown) < PIXELS_MIN or shown.min() == shown.max() or stored.min() == stored.max():
-        return False
-    ranks = [np.unique(it, return_inverse=True)[1] for it in (shown, stored)]
-    return bool(np.corrcoef(ranks).min() < CORRELATION_MIN)
-
-
 def without_stale_names(value: Any) -> Any:
-    """rioxarray's `long_name` outlasts renumbering, joining and arithmetic, after which it names other bands."""
+    """rioxarray's `long_name` outlasts arithmetic, after which a single band may stand for another class."""
     if (
         "long_name" not in value.attrs
         or "band" not in getattr(value, "coords", ())
@@ -70,11 +59,7 @@ def without_stale_names(value: Any) -> Any:
     if len(names) == 1 and value["band"].size == 1 and not value.encoding:
         # It may be `1 - p`. Without its number the name gives no class its own, but a legend must still agree with it.
         return value.drop_vars("band")
-    # A number that comes again gets no name anyway.
-    firsts = {number: (shown, stored) for number, shown, stored in reversed(beside_its_file(value))}
-    others = {number for number, both in firsts.items() if is_another_band(*both)}
-    kept = ["" if number in others else name for number, name in enumerate(names, 1)]
-    return value.assign_attrs(long_name=kept) if others else value
+    return value
 
 
 def check_computes_with_its_mask(value: Any, look: Look) -> None:

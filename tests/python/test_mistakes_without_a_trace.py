@@ -101,6 +101,7 @@ def names_in_the_map_of(scores, **options):
     return [it["name"] for it in seamline.areas("map.tif")["classes"] if it["pixels"]]
 
 
+@pytest.mark.known_bug("Z13")
 @pytest.mark.parametrize("prepare", [lambda it: it, lambda it: it.load(), lambda it: it.chunk()[:, 5:, ::-1]])
 def test_bands_that_were_renumbered_or_joined_do_not_keep_the_names_of_others(prepare):
     first = prepare(named("a.tif", LOGITS, "water", "trees", "town"))

@@ -15,3 +15,5 @@
 **Test.** `test_one_machine_from_an_abandoned_recovery_halts_no_cluster`.
 
 **Cost.** A pause of about 15 s. Tokens are suspended if the other side may have lost a revocation.
+
+**Partly open.** That test often fails, by [X463](X463-a-returning-machine-halts-a-restart.md).

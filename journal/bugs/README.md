@@ -735,6 +735,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X482. A standardised image is taken for logits](X482-a-standardised-image-is-taken-for-logits.md)
 - [X483. Weights for water2023 refuse water2024](X483-one-band-of-another-year-is-refused.md)
 - [X484. Stale names of bands still pass after ordinary steps](X484-stale-names-pass-after-ordinary-steps.md)
+- [X485. A scene of a lake is taken for bytes](X485-a-lake-is-taken-for-bytes.md)
+- [X486. The sure pixels of a rare class are taken for stray bytes](X486-a-rare-class-is-taken-for-stray-bytes.md)
+- [X487. A polygon's hairline spike takes its neighbour's pixels](X487-a-hairline-spike-takes-pixels.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

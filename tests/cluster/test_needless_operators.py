@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 import rig
 import users
 from test_cold_start import archived_job, cut_the_power_between_commits, etcd_that_n3_waits_for
@@ -64,6 +66,7 @@ def test_a_power_cut_just_after_a_voters_removal_needs_no_operator(bucket, up):
     all_serve(cluster, job, names=VOTERS)
 
 
+@pytest.mark.known_bug("X463", certain=False)
 def test_one_machine_from_an_abandoned_recovery_halts_no_cluster(up):
     cluster = up(4)
     cluster.voters()

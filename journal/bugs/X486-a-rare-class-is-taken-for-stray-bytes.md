@@ -1,0 +1,14 @@
+# X486. The sure pixels of a rare class are taken for stray bytes
+
+**Found by** a tester who attacked the fixes of inputs.
+
+**How it shows.** A sound input is refused. Promise 122. One band of bytes out of 255 has 256 x 256 pixels, and one car of 3 x 3 with 200 or more. The earlier program labels both of these:
+
+- The ground is 30, with a deviation of 12. Now the band "stays below 101".
+- The ground has the votes of eight trees, of which 3% are wrong. Now it looks "like percent", and is advised the scale 0.01, which is wrong.
+
+`--trust-input` gets round both.
+
+**Cause.** The fix for percent with a stray byte caused it. `has_only_strays_above_100` only counts the high bytes, and does not see that they touch each other. In the votes, `piles_up` takes the one value 95 for a pile below 100.
+
+**Open.** No fix has been tried. We kept the refusal, since it ends a wrong answer. The test is `tests/python/test_rare_high_bytes.py`.

@@ -343,8 +343,9 @@ def a_token_in_a_reply(record):
 
 @caught_by(promises.no_needless_suspension)
 def a_suspension_beside_a_store(record):
-    record.has_store = True
-    record.of("deed")[-1].update(deed="recover", outcomes=[{"stdout": "", "stderr": "run `seamline user confirm`"}])
+    record.entries[0]["has_store"] = True
+    advice = "run `seamline user confirm`"
+    record.entries.append({"op": "recovery apart", "began": 0, "ended": 0, "status": 200, "stdout": "", "stderr": advice})
 
 
 @caught_by(promises.no_node_panics)

@@ -534,6 +534,18 @@ A model that had written none of them read each removed or changed check in thes
 | `test_predict_updates.py` | A stopped update's refusal no longer counts the missing chunks | Intended. Three other readers must now refuse it too |
 | The unit test of revocations | A token from another branch with more recoveries no longer stands | The old test demanded X204. Every other case is kept |
 
+Another reader took these, at 6195cb91, and agreed on the three tests of inputs above.
+
+| Where | Change | Verdict |
+|---|---|---|
+| `test_repeated_commands.py` | Disks of 68 MiB in place of 56 | As strict. Since B6 the job needs 230.5 MiB, so four old disks refused its first submission. The test still demands that three refuse a new job |
+| `mostly_full_disks` | Jobs may wait for over 30 s | Too loose, since it excused paused and running jobs too. It now excuses only one that was seen queued during its standstill. Seed 81020 passed that once, with 692 jobs |
+| `clients.py`, `maps.py` | More kept versions are allowed | As strict. The record must show a converged map before two others for each one more, as the manual says |
+| `test_users_after_a_recovery.py` | It repeats `recover` until that acts, and passes over deleted files | Accepted. Every call must succeed, and the outcome is demanded as before |
+| `test_history.py` | A needless suspension is forged as a new entry | As strict. The old forgery needed a deed in the record |
+| `test_doubtful_vectors.py` | A thin tail is expected to fail | Its fix was undone, and its demands are unchanged |
+| `test_needless_operators.py` | O404's test may fail, as X463 | Looser. The test was right, and while it is marked nothing guards that fix |
+
 ## The documents against the frozen list
 
 The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](bugs/H70-H71-forgetting-twice.md),

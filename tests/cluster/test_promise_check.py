@@ -90,6 +90,17 @@ def test_a_job_stands_still_unless_some_node_shows_that_it_moved(second_opinions
     assert bool(list(strict.a_minority_costs_only_time(record, None))) == stands_still
 
 
+@pytest.mark.parametrize("fault", ["mostly_full_disks", "long_cut"])
+@pytest.mark.parametrize("state", ["queued", "paused", "running"])
+def test_full_disks_excuse_only_a_job_that_is_queued(fault, state):
+    record = record_of_a_follower_that_sees_no_progress("no room", [])
+    record.of("fault")[0]["fault"] = fault
+    for sight in record.sights:
+        sight.status["state"] = state
+    is_excused = not list(strict.a_minority_costs_only_time(Record(record.entries), None))
+    assert is_excused == ((fault, state) == ("mostly_full_disks", "queued"))
+
+
 def test_a_second_opinion_does_not_excuse_a_node_that_gives_no_reason():
     """H22."""
     record = record_of_a_follower_that_sees_no_progress(None, [(10, 150, "done")])

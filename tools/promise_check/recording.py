@@ -439,7 +439,7 @@ class Saboteur:
                 self.note_memory()
             elif step.deed == "ballast":
                 origin = self.wire.now() - step.at
-        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE, *strains.WITH_AMPLE_ROOM) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
+        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE, *strains.KINDS) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
     def poison(self, first_round, restarts):

@@ -157,6 +157,5 @@ def jobs_go_on_with_full_disks(record: Record, _: object) -> Breaches:
             yield "no new job ended on disks that were mostly full", fault
 
 
-WITH_AMPLE_ROOM = (distant_etcd, small_node_joins, write_only_disk)
 KINDS = (distant_etcd, small_node_joins, mostly_full_disks, write_only_disk)
 ALWAYS = (every_strain_struck, a_small_node_stays_up, jobs_go_on_with_full_disks)

@@ -217,10 +217,15 @@ def silences(record, sights):
 
 
 def a_minority_costs_only_time(record, _):
-    """While one machine of four, or two of five or more, are out of order, the others go on: no job stands still for 30 s."""
+    """While one machine of four, or two of five or more, are out of order, the others go on: no job stands still for 30 s.
+
+    Only on disks that are mostly full may one be queued for that long."""
     stretches = list(standstills(record, record.sights))
+    queued = [(sight.job, sight.entry["ended"]) for sight in record.sights if sight.state == "queued"]
+    unqueued = [(job, start, end) for job, start, end in stretches if not any(it == job and start <= time < end for it, time in queued)]
     for fault in record.of("fault"):
-        held = [job for job, start, end in stretches if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS]
+        counted = unqueued if fault.get("fault") == strains.mostly_full_disks.__name__ else stretches
+        held = [job for job, start, end in counted if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS]
         if fault["is_minor"] and held:
             late = [entry for entry in record.events("done") if fault["ended"] - 20 < entry["ended"] < fault["ended"]]
             ended = {entry["job"] for entry in late if record.admitted[entry["job"]] > fault["began"]}

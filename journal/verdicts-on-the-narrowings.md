@@ -4,12 +4,14 @@
 A *narrowing* is an exception, a limit or a warning that says less than Seamline has promised. At commit dbc47c72 the documents and the journal had 62, numbered W1 to W62.
 A model judged them at bd604e57, by reading alone. Nothing was built or run, so a test that is named here exists, but was not seen to pass.
 W1 to W3 were checked against the code. The other verdicts rest on the documents, the journal and the tests.
+At 6195cb91 another model compared the verdicts with the README's known issues, the pages on bugs and the tests that are expected to fail.
 
 | Verdict | Meaning |
 |---|---|
 | Mended | The promise is kept again |
 | No fix possible | No program could keep it, for the reason given |
 | No breach | The limit takes nothing from the promise |
+| Stands | The limit is kept by choice |
 | Open | The promise is not kept, or not shown to be. A test that is named is expected to fail |
 | Not yet examined | Too little was read for a verdict |
 
@@ -22,31 +24,31 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W1 | Most voters return on old disks, and clients see an earlier state | **Mended** with `--store`: `test_a_majority_on_old_disks_is_halted_though_no_node_knows_better`. **No fix possible** without one, since [the disks look as they would after a power cut](#w1-a-majority-on-old-disks) |
 | W2 | Both sides confirm after a recovery beside a living quorum | **Mended** with `--store`: `test_a_quorum_that_is_cut_off_confirms_nothing_once_the_others_are_recovered`. **No fix possible** without one, since [no message passes](#w2-two-sides-of-a-recovery) |
 | W3 | Once most voters have stopped, all must return with their disks | **Mended** for one empty disk of four or five: `test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator`. For [the rest](#w3-waiting-for-every-voter), **no fix possible** without a store, and **mended** with one: `test_a_power_cut_that_empties_two_disks_of_three_needs_no_operator` |
-| W4 | A recovery gives up what only the missing machines knew | **Mended** with `--store`: `test_a_recovered_side_starts_with_all_that_the_other_has_confirmed`. **No fix possible** without one: a commit that no survivor has cannot be told from none ([Q21](bugs/Q21-a-survivor-that-could-not-be-read.md)) |
+| W4 | A recovery gives up what only the missing machines knew | **Mended** with `--store`: `test_a_recovered_side_starts_with_all_that_the_other_has_confirmed`. **No fix possible** without one: a commit that no survivor has cannot be told from none ([Q21](bugs/Q21-a-survivor-that-could-not-be-read.md)). Tokens whose revocation may be lost are suspended. [X461](bugs/X461-a-missed-recovery-lifts-a-suspension.md) tells of a suspension that ended too soon |
 | W5 | A recovery lacks an upload that only the missing machines had | **Mended** with `--store`, which has the upload before the job is confirmed ([K2](bugs/K2-R1-an-upload-confirmed-before-it-was-stored.md)). Without one, **no fix possible** while every copy is away. The job pauses, and goes on once a copy returns: `test_a_job_waits_for_an_upload_that_only_the_missing_machines_have` |
 | W6 | A recovery during an upgrade fails a finished job | **Mended:** [A120](bugs/A120-a-recovery-during-an-upgrade.md), [Q23](bugs/Q23-a-stranded-job-was-archived.md). The job pauses until a machine that saw its end is back |
 | W7 | An upgrade strands unfinished jobs, and old results give no confidence | **Open,** no test yet. [Such jobs still fail or pause](../docs/upgrading.md), though their saved rounds can be fetched |
-| W8 | A job fills the disks during an outage, and stays paused | **Mended** for its own copies: [A62](bugs/A62-a-pause-for-disk-that-outlasts-a-partition.md). **Open** for piled-up results and spare uploads: `results_are_spread_again_when_a_node_is_back`, `spare_copies_of_an_upload_go_when_nodes_are_back` |
+| W8 | A job fills the disks during an outage, and stays paused | **Mended** for its own copies: [A62](bugs/A62-a-pause-for-disk-that-outlasts-a-partition.md). **Mended** for piled-up results and spare uploads by [one account of room](one-account-of-room.md): `results_are_spread_again_when_a_node_is_back`, `spare_copies_of_an_upload_go_when_nodes_are_back` |
 | W9 | A result is refused as lost while its copies are only out of reach | **Mended** for an absence of up to an hour ([W9](bugs/W9-lost-or-only-out-of-reach.md)). The refusal does not last ([E1](bugs/E1-a-failed-attempt-was-final.md)), and an input with the same bytes is taken ([Q25](bugs/Q25-the-same-bytes-under-a-new-time.md)) |
 | W10 | Nodes and `fsync` are trusted, and the input must stay | **No fix possible** for disks and input: a false `fsync` answers as a true one does, and nothing can be recomputed from bytes that are gone. **No breach** for lying nodes, which are not among the promised faults |
 | W11 | The README's "same answer" leaves out the weights | **No breach:** only the sentence is shorter. `test_learning_gives_the_same_bits_anywhere` covers them |
 | W12 | A strait converges in one tile, and stalls in several | **Mended** for that scene: [M12](bugs/M12-a-proof-that-tiles-cost.md). A bay that stalls at a far smaller gap is **open:** `test_a_bay_with_strong_edges_converges` |
 | W13 | More labels are wrong beside seams | **Mended** at the default settings: [J1](bugs/J1-a-trace-along-the-seams.md). That page leaves about 1.5 times as many errors there in tiles of 64, which is **open,** no test yet |
 | W14 | A graph's answers are poorer in small tiles, or across districts | **Not yet examined** |
-| W15 | A raster's bound holds only for its values as float32 | **Open:** `test_a_bound_holds_for_doubles_that_float32_cannot_tell_apart`. Reports now say how it was read, but the bound can still lie below a score of the file's doubles ([M59](bugs/M59-a-raster-is-read-as-float32.md)) |
+| W15 | A raster's bound holds only for its values as float32 | **Mended** for logits whose differences float32 loses, which [are refused](bugs/W15-logits-near-a-billion.md): `test_a_bound_holds_for_doubles_that_float32_cannot_tell_apart`. It **stands** for ordinary doubles: they are rounded to seven digits, and the bound is that of the rounded model, as reports say ([M59](bugs/M59-a-raster-is-read-as-float32.md)) |
 | W16 | The largest runs were never made | **Mended** for the size of the job: [260 gigapixels on 400 nodes](four-hundred-nodes.md), on 50 machines. **Open** for a checked record of faults on separate machines or on over 25 nodes, no test yet |
 | W17 | Stutters and crowds of nodes miss their targets | **No breach:** these are figures of speed. A live node that is taken for dead [costs time and no answer](a-crowd-of-nodes.md) |
-| W18 | The contract names flags and commands that were missing | **Mended:** [the flags](../docs/commands.md) exist, and so do [`polygons` and `areas`](vector-files-in-and-out.md). Polygons in another CRS are **not yet examined** |
+| W18 | The contract names flags and commands that were missing | **Mended:** [the flags](../docs/commands.md) exist, and so do [`polygons` and `areas`](vector-files-in-and-out.md). Polygons in another CRS are taken: `test_pins_in_any_crs_and_format_give_the_map_of_their_raster` |
 | W19 | A Dataset has lost the order of its store | **No fix possible:** it is identical to one that was typed in that order. Each pixel has the right class by name ([N55](bugs/N55-the-order-of-a-dataset.md)) |
 | W20 | Percent, small labels and collars of zeros pass for scores | **Mended** where metadata or three corners show the mistake. **No fix possible** otherwise: [a sound input has the same bytes](bugs/percent-labels-and-collars.md) |
 | W21 | A slice, flip, stride or stack has left no trace | **No fix possible:** an array that was made that way on purpose has the same values and metadata, and another right map |
-| W22 | Weights accept an image in wrong tones, or of another place | **Mended** for most scenes of known ground, and **no fix possible** where [the same bytes can be sound](bugs/an-image-in-other-tones.md). Whether that explains the 13 negatives of 60 that still pass is **not yet examined** |
-| W23 | A killed writer leaves no readable map | **Open:** `test_a_killed_writer_leaves_a_map_where_names_cannot_be_exchanged`, `test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read` |
+| W22 | Weights accept an image in wrong tones, or of another place | **Mended** for most scenes of known ground, and **no fix possible** where [the same bytes can be sound](bugs/an-image-in-other-tones.md). Whether that explains the 13 negatives of 60 that still pass is **not yet examined.** The guard can refuse a sound image, which is **open:** `test_weights_from_one_place_take_a_sound_image_of_another` |
+| W23 | A killed writer leaves no readable map | **Mended** for [a Zarr in a store](replacing-a-zarr.md): `test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read`. **Open** on NFS ([Q39](bugs/Q39-a-map-and-its-confidence.md)): `test_a_killed_writer_leaves_a_map_where_names_cannot_be_exchanged` |
 | W24 | The manual no longer says that an interrupted writer clears up | **No breach:** it still does. See `test_an_interrupted_writer_clears_up_and_a_killed_one_is_cleared_up_after`, which sends `SIGTERM` |
 | W25 | A failed job's map appears later | **Mended** for detached jobs, which wait for their storage: `test_a_job_whose_store_fails_after_its_commit_ends_only_when_its_map_is_in_place` |
 | W26 | A job that is cancelled while publishing ends as `done` | **No breach:** a cancel after the commit comes too late. In the test of W25 the job stays `publishing`, and ends once, with its map in place |
 | W27 | A job is `done` though no second machine has seen its map | **Stands,** with an argument. The witness guards against a publisher without the share. [Another machine has seen the very folder of the claim](leases-for-outputs.md), and only a node that sees that claim can commit. To wait for a second look would hold up a job whose map is in place |
-| W28 | A new confidence lies beside the old map | **Mended** for a killed writer, once `seamline versions` has run. **Open** if the map is refused or cancelled ([Q39](bugs/Q39-a-map-and-its-confidence.md)), no test yet |
+| W28 | A new confidence lies beside the old map | **Mended** if the map is [refused or cancelled](undoing-a-companion.md): `test_the_confidence_of_a_job_that_ends_before_its_map_is_undone`. After a kill it lasts until `seamline versions` has run, with **no fix possible,** since no storage changes two names at once ([Q39](bugs/Q39-a-map-and-its-confidence.md)). The undo's own bugs are [X444](bugs/X444-an-undo-in-a-store-like-minio.md) and [X445](bugs/X445-an-undo-beside-the-new-map.md) |
 | W29 | Some stores make the user remove old sidecars | **No breach:** the command is refused before any work, so no map is shown with the wrong ones ([F36](bugs/F36-F37-late-deletions-of-sidecars.md)) |
 | W30 | Owner and permissions carry over only as far as the writer may give them | **No fix possible:** the kernel lets no ordinary user give a file away, and to write in place would show half a map |
 | W31 | GDAL cannot place a rotated Zarr, and a vertical CRS is dropped | **Open,** with tests. [Both limits stand](bugs/W31-rotated-zarrs-and-heights.md) |
@@ -63,21 +65,21 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W42 | The search gives up on a graph that has a labeling | **No fix possible** in general: the question is NP-complete, and `no_labeling` claims no proof ([M17](bugs/M17-a-hard-graph-in-parts.md)) |
 | W43 | A tree with a huge robust region is refused | **No fix possible** in general: exact values would give a permanent, which is #P-hard ([M16](bugs/M16-M33-exact-robust-regions.md)). The refusal was announced |
 | W44 | Two pages give 112 and 120 bytes for a border | **No breach:** [the budget is 112](soft-seams.md), and the manual no longer says 120 |
-| W45 | Under one `version=`, `predict` keeps another network's windows | **Mended** for changed code and values ([Q42](bugs/Q42-another-network-under-one-version.md)). **Open** for files: `test_predict_notices_a_change_in_a_file_that_the_network_reads` |
-| W46 | A repeated Python call needs the same `TMPDIR` | **Open** for lazy arrays and other objects, no test yet. The call is refused, and gets no wrong answer ([N56](bugs/N56-repeating-a-call-with-arrays.md)) |
+| W45 | Under one `version=`, `predict` keeps another network's windows | **Mended** for changed code and values ([Q42](bugs/Q42-another-network-under-one-version.md)). **Open** for files and a library's objects: `test_predict_notices_a_change_in_a_file_that_the_network_reads` |
+| W46 | A repeated Python call needs the same `TMPDIR` | **Open** for a lazy array, a `Grid` and a `Graph`: `test_a_call_can_be_repeated_under_its_state_with_another_tmpdir`. The call is refused, and gets no wrong answer ([N56](bugs/N56-repeating-a-call-with-arrays.md)) |
 | W47 | Another engine cannot resume a `--state` folder | **No breach:** an unfinished job of an earlier release is promised only its saved round, which [`fetch --state` writes](../docs/upgrading.md) |
-| W48 | An admitted job can outgrow the disk | **No breach** in the pause, which is promised. A job that is admitted to more than the nodes will give is **open:** `test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it` |
-| W49 | Small jobs wait behind a full disk or slow tiles | **Not yet examined** |
-| W50 | Too many records stop jobs, or end a small node | **Not yet examined** |
-| W51 | A cluster that began with one or two nodes keeps that few copies | **Open,** no test yet. [Added nodes still bring no more copies](../docs/cluster.md) |
+| W48 | An admitted job can outgrow the disk | **No breach** in the pause, which is promised. **Mended** for a job that was admitted to more than the nodes would give ([B6](bugs/B6-admitted-to-more-disk-than-it-got.md)): `test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it` |
+| W49 | Small jobs wait behind a full disk or slow tiles | **Not yet examined.** A large job that waits behind a tiny one, and holds back long ones, is **open** ([C401](bugs/C401-a-paused-job-held-up-all-long-ones.md)): `test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting` |
+| W50 | Too many records stop jobs, or end a small node | **Open** where records take the memory of a queued job (G12): `test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget`. The rest is **not yet examined** |
+| W51 | A cluster that began with one or two nodes keeps that few copies | **Open:** `test_a_local_cluster_that_has_grown_keeps_three_copies`. [Added nodes still bring no more copies](../docs/cluster.md) |
 | W52 | A node leaves only while three core nodes stay | **Not yet examined** |
 | W53 | Restarted, leaderless or far nodes answer later | **No breach** for a restarted node, which must catch up first, and says so ([A17](bugs/A17-an-old-disk-answers.md)). Names without a leader, and the 15 s for a far node, are **not yet examined** |
-| W54 | A node that is cut off still serves a revoked token | **Open:** `test_a_node_that_is_cut_off_shows_a_revoked_viewer_nothing` |
-| W55 | A hard link leads out of the roots | **No breach** where modes decide, since its maker could have copied the file ([S28](bugs/S28-hard-links.md)). **Fixed** for POSIX access lists, and not for those of NFSv4 or SMB ([Q37](bugs/Q37-hard-links-nodes-and-disks.md)) |
+| W54 | A node that is cut off still serves a revoked token | **Mended** ([Q33](bugs/Q33-a-revoked-token-on-a-node-apart.md)): `test_a_node_that_is_cut_off_shows_a_revoked_viewer_nothing` |
+| W55 | A hard link leads out of the roots | **No breach** where modes decide, since its maker could have copied the file ([S28](bugs/S28-hard-links.md)). **Mended** for POSIX access lists. **Open,** no test yet, for those of NFSv4 or SMB ([Q37](bugs/Q37-hard-links-nodes-and-disks.md)) |
 | W56 | A flood of handshakes takes a core, and crowds out its own address | **No breach:** the promise protects the nodes, and clients at other addresses |
-| W57 | Users can read others' maps, and learn of their jobs | **Mended** for maps: [Q34](bugs/Q34-anothers-map-as-an-input.md). **Open** for reasons: `test_the_reason_why_a_job_waits_names_nobody_elses` |
+| W57 | Users can read others' maps, and learn of their jobs | **Mended** for maps: [Q34](bugs/Q34-anothers-map-as-an-input.md). **Mended** for reasons ([Q35](bugs/Q35-others-jobs-in-a-reason.md)): `test_the_reason_why_a_job_waits_names_nobody_elses` |
 | W58 | A recovery loses a confirmed share | **Mended:** `two_histories_keep_every_share_that_neither_has_withdrawn` |
-| W59 | A map's owner can be unknown | **No fix** for a map of 0.2.0 whose job is forgotten, since nothing ever recorded its owner. To refuse everybody would stop that owner's nightly job. [Any user may replace it](../docs/security.md#whose-files-a-job-may-replace), as in 0.2.0, and it is kept. A later map whose `.seamline` is removed is replaced for no user (`test_a_map_that_has_lost_its_log_goes_to_no_other_user`), but like a copy it can be anybody's input |
+| W59 | A map's owner can be unknown | **No fix possible** for a map of 0.2.0 whose job is forgotten, since nothing ever recorded its owner. To refuse everybody would stop that owner's nightly job. [Any user may replace it](../docs/security.md#whose-files-a-job-may-replace), as in 0.2.0, and it is kept. A later map whose `.seamline` is removed is replaced for no user (`test_a_map_that_has_lost_its_log_goes_to_no_other_user`), but like a copy it can be anybody's input, which is **open,** no test yet |
 | W60 | Fetches hung after much turnover | **Mended** for [those that queued behind lost results](work-follows-the-tiles.md#fetches-that-waited-for-nothing). [The failing seed](the-promise-checks.md#the-runs-at-5c4912d3) has since passed, with a third as many jobs |
 | W61 | An importer seemed to delete a result that it had not saved | **No breach:** the check was wrong, and the result had been saved ([A110](bugs/A110-a-result-with-the-round-of-another-run.md)) |
 | W62 | An etcd that lacks only rounds is believed at an upgrade | **Mended:** [Q24](bugs/Q24-an-etcd-that-lacked-only-rounds.md) |

@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import typing
 from pathlib import Path
@@ -289,6 +290,20 @@ def test_a_call_with_arrays_can_be_repeated_under_its_key_or_state(cluster, tmp_
         assert call(values) == call(values.copy())
         with pytest.raises(seamline.BadInput, match="another model|other settings"):
             call(other)
+
+
+@pytest.mark.parametrize("kind", ["array", *(pytest.param(it, marks=pytest.mark.known_bug("W46")) for it in ("lazy", "grid", "graph"))])
+def test_a_call_can_be_repeated_under_its_state_with_another_tmpdir(tmp_path, monkeypatch, kind):
+    values = np.random.default_rng(0).normal(size=(3, 40, 40))
+
+    def label(folder):
+        folder.mkdir()
+        monkeypatch.setenv("TMPDIR", str(folder))
+        monkeypatch.setattr(tempfile, "tempdir", None)
+        model, options = MODELS_OF_VALUES[kind](values)
+        return seamline.label(model, state=tmp_path / "state", **options).digest
+
+    assert label(tmp_path / "first") == label(tmp_path / "second")
 
 
 def test_forked_workers_do_not_read_each_others_pixels(tmp_path):

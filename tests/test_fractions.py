@@ -425,3 +425,18 @@ def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path, che
     (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(np.eye(3), 1.3, penalty)))
     model = rasters.write(tmp_path / "features.tif", features)
     assert jobs.label(model, "--weights", tmp_path / "weights.json").done["status"] == "converged"
+
+
+@pytest.mark.parametrize("smoothing", [0.3, 1, 4])
+def test_the_certificate_of_a_raster_proves_the_bound_for_its_own_values(tmp_path, smoothing):
+    """W38. Nothing is exported or rounded here."""
+    logits = np.random.default_rng(1).normal(size=(3, 32, 32)).astype("float32")
+    model = rasters.write(tmp_path / "logits.tif", logits), "--scores", "logits", "--smoothing", smoothing, "--tile", 16
+    *_, done = jobs.events_of(jobs.succeed("label", *model, "-o", tmp_path / "map.npy", "--json", "--certificate", tmp_path / "proof.npz"))
+    proof, pixels, edges = np.load(tmp_path / "proof.npz"), logits.transpose(1, 2, 0).astype(float), 0
+    for name, first, second in [("right", pixels[:, :-1], pixels[:, 1:]), ("down", pixels[:-1], pixels[1:])]:
+        to_first, to_second = np.moveaxis(proof[name] / 2.0 ** int(proof["shift"]), 2, 0)
+        first += to_first
+        second += to_second
+        edges += (smoothing * (np.eye(3) - 1) - to_first[..., None] - to_second[..., None, :]).max((2, 3)).sum()
+    assert done["score"] <= pixels.max(2).sum() + edges <= done["bound"] + 1e-9

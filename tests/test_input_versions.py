@@ -1,6 +1,7 @@
 """An input that has changed never gets the old answer, even if its size and its time do not show the change."""
 
 import http.server
+import os
 import re
 import tempfile
 import threading
@@ -135,3 +136,27 @@ def test_a_zarr_is_read_only_from_a_server_that_names_versions(server):
     assert "neither ETag nor" in rasters.refusal(*command)
     server.has_dates = True
     jobs.succeed(*command)
+
+
+@pytest.mark.parametrize("again", [["--state", "state"], ["--update"]], ids=["repeat", "update"])
+@pytest.mark.parametrize("write", [mapped_array, mapped_tiff, mapped_chunk])
+@pytest.mark.parametrize(
+    "seconds_later", [pytest.param(1, id="control"), pytest.param(0, marks=pytest.mark.known_bug("W33", certain=False))]
+)
+def test_an_edit_is_noticed_though_the_time_of_its_file_is_put_back(write, again, seconds_later):
+    """It passes on tmpfs, where a file is known by its content."""
+
+    def set_times(seconds):
+        for path in folder.rglob("*"):
+            os.utime(path, (seconds, seconds))
+
+    (folder := Path("model")).mkdir()
+    model, scores = write(folder)
+    scores[:] = [100, 0]
+    set_times(10**9)
+    command = "label", *model, "--threads", 1, "-o", "map.npy"
+    jobs.succeed(*command, "--state", "state")
+    scores[110:130, 100:200, 1] = 900
+    set_times(10**9 + seconds_later)
+    ran = jobs.run(*command, *again)
+    assert (ran.returncode == 2 and "changed" in ran.stderr) or np.load("map.npy").sum() == 2000

@@ -24,7 +24,7 @@ def reach_the_gap(split):
     return all(job.done["status"] == "converged" and job.done["gap"] <= GAP for job in split)
 
 
-def seams_stand_out(split, exact, tile=TILE, tolerance=GAP):
+def seams_stand_out(split, exact, tile=TILE, tolerance=GAP, times=1.5):
     """Compares a split and an unsplit run with a nearly exact one, on the same lines, so hard places count for both."""
     beside = np.isin(np.arange(SIZE) % tile, (0, tile - 1))
     beside[[0, -1]] = False
@@ -32,7 +32,7 @@ def seams_stand_out(split, exact, tile=TILE, tolerance=GAP):
     unsplit = solve("--tile", SIZE + 1, tolerance=tolerance, mosaics=len(split))
     with_seams, without = (sum((a.labels != b.labels)[beside].sum() for a, b in zip(run, exact)) for run in (split, unsplit))
     print(f"{with_seams} wrong pixels beside the seams, and {without} there without seams")
-    return with_seams > 1.5 * without
+    return with_seams > times * without
 
 
 def test_splitting_costs_nothing(exact):
@@ -81,3 +81,8 @@ def test_a_label_that_is_seldom_the_best_gains_nothing_by_rounding(tmp_path):
     job = jobs.label(model, "--scores", "logits", "--smoothing", 5, "--tile", 128, "--trust-input", "--max-rounds", 6)
     assert job.done["status"] == "converged", job.done["gap"]
     assert not job.labels.any()
+
+
+@pytest.mark.known_bug("W13")
+def test_seams_leave_no_trace_in_small_tiles_at_a_tight_tolerance(exact):
+    assert not seams_stand_out(solve("--tile", TILE, tolerance=0.0001), exact, tolerance=0.0001, times=1.2)

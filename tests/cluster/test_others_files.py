@@ -1,6 +1,7 @@
 """A node reads with its own rights, and shows a user neither a secret nor another user's result."""
 
 import json
+import shutil
 
 import numpy as np
 import pytest
@@ -195,3 +196,15 @@ def test_an_earlier_version_stays_private_however_many_shared_ones_follow(cluste
         assert check("bob", out)[0] == check("ada", *folder.glob(first))[0] == 200
     post(cluster, "ada", f"jobs/{private}/share", {"add": ["bob"]})
     assert check("bob", *folder.glob(first))[0] == 200
+
+
+@pytest.mark.parametrize(
+    "has_log", [pytest.param(True, id="control"), pytest.param(False, marks=pytest.mark.known_bug("W59"))]
+)
+def test_a_map_stays_private_without_its_log(cluster, root, tmp_path, has_log):
+    (folder := root / tmp_path.name).mkdir()
+    publish_for_ada(cluster, out := folder / "map.tif")
+    if not has_log:
+        shutil.rmtree(folder / ".seamline")
+    status, text = post(cluster, "bob", "jobs", {"key": tmp_path.name, "model": str(out), "reading": AS_SCORES})
+    assert status != 200 and "not shared with you" in text

@@ -287,3 +287,17 @@ def test_the_conversion_of_etcd_loses_nothing_if_it_is_killed_ever_later(unpack)
                 break
     assert allowed > 8
     cluster.up().check_all()
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+@pytest.mark.parametrize(
+    "is_old", [pytest.param(False, id="control"), pytest.param(True, marks=pytest.mark.known_bug("W7"))]
+)
+def test_an_old_result_is_fetched_with_its_confidence(unpack, tmp_path, is_old):
+    cluster = unpack("recovered").up("--reset-roots")
+    if not is_old:
+        model = cluster.expected["jobs"]["before"]["status"]["model"]
+        cluster.ask("label", model, "--name", "after", "-o", tmp_path / "after.npy")
+    outputs = "-o", tmp_path / "map.tif", "--confidence", tmp_path / "confidence.tif"
+    cluster.ask("fetch", "before" if is_old else "after", *outputs)
+    assert (tmp_path / "confidence.tif").exists()

@@ -694,10 +694,15 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V12. Longitudes and latitudes were read as columns and rows](V12-degrees-as-pixels.md)
 - [V13. A rule on a legend's group was ignored](V13-a-rule-on-a-group.md)
 - [V14. An update kept a confidence from before the last run](V14-a-stale-confidence.md)
+- [W7. An old result has no confidence after an upgrade](W7-no-confidence-for-an-old-result.md)
 - [W9: a result was refused as lost while its copies were only out of reach](W9-lost-or-only-out-of-reach.md)
+- [W13. Seams leave a trace in small tiles at a tight tolerance](W13-a-trace-in-small-tiles.md)
+- [W14. Ties across districts leave a poorer labeling](W14-ties-across-districts.md)
 - [W15. Logits near a billion lost their differences](W15-logits-near-a-billion.md)
 - [W31: GDAL cannot place a rotated Zarr, and a vertical CRS is dropped](W31-rotated-zarrs-and-heights.md)
+- [W33. An edit under the old size and time gets the old map](W33-an-edit-under-the-old-time.md)
 - [W34. A VRT that overruled a file's nodata value was misread](W34-a-vrt-that-overrules-nodata.md)
+- [W59. A map without its log is anybody's input](W59-a-map-without-its-log.md)
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
 - [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)
 - [X203: A window's map gave way to a small part of itself](X203-a-part-of-a-window.md)

@@ -6,4 +6,8 @@
 
 **Cause.** The fix for one band of another class caused the refusals. `subject` in `class_names.rs` drops only words that are mostly digits, and only beside a year. So a joined year, a month and a version count as parts of the class.
 
-**Open.** No fix has been tried. We kept the refusal, since it ends a wrong answer. The test is `tests/python/test_dated_bands.py`.
+**Fix.** It also drops a year from 1900 to 2099 within a word, a month or a quarter beside a year, and a version such as `v1.2`. The test is `tests/python/test_dated_bands.py`.
+
+**Not chosen.** To drop all digits would take `pm10` for `pm25`, and to drop seasons would take winter wheat for spring wheat. So `water_summer` still refuses `water_winter`.
+
+**Cost.** Classes that differ only by such a word, as `habitat2010` and `habitat2020` do, pass for one another.

@@ -56,17 +56,34 @@ pub(crate) fn spellings(bands: &[String]) -> Vec<BTreeSet<String>> {
     bands.iter().zip(&words).map(of_band).collect()
 }
 
-/// The class that a single band of scores is called after, if any: its name without a date, and without the words that
-/// would suit any class.
+/// The class that a single band of scores is called after, if any: its name without a date or a version, and without the
+/// words that would suit any class. A season stays, since winter wheat is not spring wheat.
 pub(crate) fn subject(band: &str) -> Option<String> {
     const OF_ANY_CLASS: &str = "band class confidence gray layer logit logits mask of output p pred prediction prob proba \
                                 probabilities probability probs score scores sigmoid";
+    const OF_A_YEAR: &str = "jan january feb february mar march apr april may jun june jul july aug august sep sept \
+                             september oct october nov november dec december q1 q2 q3 q4";
     let name = folded(band);
-    let words = || name.split(SEPARATORS).filter(|word| !OF_ANY_CLASS.split(' ').any(|it| it == *word));
+    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
     let digits = |word: &str| word.bytes().filter(u8::is_ascii_digit).count();
-    let has_a_date = words().any(|word| digits(word) >= 4);
-    let subject: String = words().filter(|word| !has_a_date || 2 * digits(word) <= word.len()).collect();
+    let is_a_version = |word: &str| word.strip_prefix('v').is_some_and(|it| it.parse::<u32>().is_ok());
+    let has_a_date = name.split(SEPARATORS).any(|word| digits(word) >= 4);
+    let words = name.split(SEPARATORS).filter(|word| !has_a_date || 2 * digits(word) <= word.len());
+    let (mut subject, mut is_in_a_version) = (String::new(), false);
+    for word in words.flat_map(around_a_year) {
+        is_in_a_version = is_a_version(word) || (is_in_a_version && digits(word) == word.len());
+        if !(is_in_a_version || is_in(OF_ANY_CLASS, word) || (has_a_date && is_in(OF_A_YEAR, word))) {
+            subject.push_str(word);
+        }
+    }
     subject.contains(char::is_alphabetic).then_some(subject)
+}
+
+/// What a word has before a year and after it, or else the whole word.
+fn around_a_year(word: &str) -> [&str; 2] {
+    let is_a_year = |number: &&str| number.len() >= 4 && (number.starts_with("19") || number.starts_with("20"));
+    let year = word.split(|it: char| !it.is_ascii_digit()).find(is_a_year);
+    year.and_then(|year| word.split_once(year)).unwrap_or((word, "")).into()
 }
 
 impl FromIterator<(u16, String)> for ClassNames {

@@ -11,4 +11,8 @@
 
 **Cause.** The fix for percent with a stray byte caused it. `has_only_strays_above_100` only counts the high bytes, and does not see that they touch each other. In the votes, `piles_up` takes the one value 95 for a pile below 100.
 
-**Open.** No fix has been tried. We kept the refusal, since it ends a wrong answer. The test is `tests/python/test_rare_high_bytes.py`.
+**Fix.** A few high bytes are no strays if three different ones touch in rows, unless the rest piles up below 100. Nor are they if every value is a step of one vote out of 255. The test is `tests/python/test_rare_high_bytes.py`.
+
+**Rightly refused.** To touch is not enough. A car whose pixels are all 223, on unsure ground, has the very bytes of percent with a small flag, in which over 2,000 other pixels have the class. The test now asserts that refusal.
+
+**Cost.** Percent that are never sure pass for bytes if three different flags or damaged bytes touch.

@@ -3,21 +3,41 @@
 import numpy as np
 import pytest
 
-from rasters import run, write
+from rasters import refusal, run, write
 
 pytestmark = pytest.mark.usefixtures("in_a_new_folder")
 
-RANDOM, SHAPE, BUG = np.random.default_rng(0), (256, 256), pytest.mark.known_bug("X486")
+RANDOM, SHAPE = np.random.default_rng(0), (256, 256)
 GROUNDS = {
     "low": RANDOM.normal(10, 5, SHAPE),
     "unsure": RANDOM.normal(30, 12, SHAPE),
     "votes": 255 * RANDOM.binomial(8, 0.03, SHAPE) / 8,
 }
+SHADED = [[201, 223, 205], [219, 247, 228], [200, 214, 208]]
 
 
-@pytest.mark.parametrize("ground", ["low", pytest.param("unsure", marks=BUG), pytest.param("votes", marks=BUG)])
-def test_one_car_is_labeled(ground):
-    values = np.uint8(GROUNDS[ground].clip(0, 255))
-    values[100:103, 100:103] = 223
-    run("label", write("a.tif", values), "--scores", "probabilities", "--smoothing", 0, "-o", "a.npy", "--threads", 1)
+def labeling(ground, car):
+    values = np.uint8(ground.clip(0, 255))
+    values[100:103, 100:103] = car
+    return "label", write("a.tif", values), "--scores", "probabilities", "--smoothing", 0, "-o", "a.npy", "--threads", 1
+
+
+@pytest.mark.parametrize("ground, car", [("low", 223), ("low", SHADED), ("unsure", SHADED), ("votes", 223)])
+def test_one_car_is_labeled(ground, car):
+    run(*labeling(GROUNDS[ground], car))
     assert np.load("a.npy")[101, 101] == 1
+
+
+def test_a_flat_patch_on_unsure_ground_has_two_meanings():
+    """It is also percent with a flag, and then over 2,000 pixels have the class."""
+    command = labeling(GROUNDS["unsure"], 223)
+    assert (GROUNDS["unsure"] >= 51).sum() > 2000 and "state its scale" in refusal(*command)
+    run(*command, "--trust-input")
+    assert np.load("a.npy").sum() == 9
+
+
+@pytest.mark.parametrize("flag", [200, 204, 250, SHADED])
+@pytest.mark.parametrize("voters, most", [(9, 100), (11, 100), (20, 95)])
+def test_votes_in_percent_with_flags_are_refused(voters, most, flag):
+    votes = np.round(100 * np.random.default_rng(0).integers(voters + 1, size=SHAPE) / voters)
+    assert "0.01" in refusal(*labeling(votes.clip(0, most), flag))

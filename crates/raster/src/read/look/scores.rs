@@ -1,5 +1,7 @@
 //! Whether values are the kind of score that they are said to be.
 
+use std::collections::BTreeSet;
+
 use super::patches::Patches;
 use super::{Mistake, Tally, Verdict};
 use crate::Header;
@@ -16,6 +18,9 @@ const OVERSHOOT_MAX: f32 = 0.001;
 /// Percent may come with so many different flags, and with a damaged pixel among so many that favour the class.
 const FLAGS_MAX: usize = 12;
 const STRAYS_ONE_IN: u64 = 64;
+
+/// The steps of one more voter are those of percent that were rounded to fives.
+const VOTERS_MAX: usize = 50;
 
 /// No network gives these to every class.
 const USUAL_NODATA: [f32; 4] = [-9999.0, -99_999.0, -32_768.0, f32::MIN];
@@ -164,6 +169,10 @@ pub(super) struct OneByte {
     /// The pixels with each value.
     counts: [u64; 256],
     patches: Patches,
+    /// The pixel before this one in its row, or 0.
+    previous: u8,
+    /// The values from 128 up that lie beside another such value. Damage is scattered, and a flag is flat.
+    shades: BTreeSet<u8>,
 }
 
 impl OneByte {
@@ -174,6 +183,8 @@ impl OneByte {
             is_in_percent: header.doubts.is_in_percent,
             counts: [0; 256],
             patches: Patches::default(),
+            previous: 0,
+            shades: BTreeSet::new(),
         }
     }
 
@@ -202,6 +213,16 @@ impl OneByte {
         self.distinct(128, 250) > FLAGS_MAX
     }
 
+    /// Whether its values are the shares of some voters out of 255, with every step below 100. Votes in percent end at 100.
+    fn holds_votes(&self) -> bool {
+        let fits = |voters: usize| {
+            let at_step = |votes: usize| self.count(255 * votes / voters, (255 * votes + voters / 2) / voters);
+            (0..=voters).map(at_step).sum::<u64>() == self.count(0, 255)
+                && (0..=100 * voters / 255).all(|votes| at_step(votes) > 0)
+        };
+        self.counts[100] == 0 && (2..=VOTERS_MAX).any(fits)
+    }
+
     /// Whether it would be percent but for some flags, some damaged pixels or the overshoot of resampling. A probability
     /// out of 255 passes through 100 as through any other value.
     fn has_only_strays_above_100(&self) -> bool {
@@ -209,24 +230,32 @@ impl OneByte {
         let is_smooth = below.min(above) > 0 && below <= PIXELS_MIN + (8 * above).min(2 * self.count(81, 90));
         let breaks_off = below >= 4 * PIXELS_MIN && self.distinct(91, 100) >= 8 && self.distinct(101, 110) <= 2;
         let (beyond, high) = (self.count(101, 255), self.count(128, 255));
+        let is_an_object = self.shades.len() > 2 && !self.piles_up();
         let are_few = (self.piles_up() && STRAYS_ONE_IN * high <= below)
             || (beyond < PIXELS_MIN && STRAYS_ONE_IN * beyond.saturating_sub(1) + PIXELS_MIN <= self.count(51, 100));
-        (!self.has_many_high_values() && (self.is_in_percent || breaks_off)) || (are_few && !is_smooth)
+        (!self.has_many_high_values() && (self.is_in_percent || breaks_off))
+            || (are_few && !is_smooth && !is_an_object && !self.holds_votes())
     }
 }
 
 impl Tally for OneByte {
     fn add(&mut self, pixel: &[f32]) {
-        self.counts[usize::from(pixel[0] as u8)] += 1;
-        self.patches.add(pixel[0] as u8);
+        let value = pixel[0] as u8;
+        self.counts[usize::from(value)] += 1;
+        self.patches.add(value);
+        if value != self.previous && value.min(self.previous) >= 128 {
+            self.shades.extend([value, self.previous]);
+        }
+        self.previous = value;
     }
 
     fn add_hole(&mut self, _: &[f32]) {
-        self.patches.interrupt();
+        self.end_row();
     }
 
     fn end_row(&mut self) {
         self.patches.interrupt();
+        self.previous = 0;
     }
 
     /// The bytes of a rare class thin out towards their greatest. Percent pile up below 100, and end there, but for flags.

@@ -50,5 +50,5 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - The fix of W9 is shown only in the simulator, and that of X206 only with a stand-in for an old program.
 - An undo copies the old confidence, so a full quota may keep a cancelled job from ending.
 - `user list` cannot show that a recovery has lost a new token's replacement of a leaked one.
-- `gdalbuildvrt -addalpha` over a file with both a mask and nodata is now refused. The rule for wild values cut a small island's recall from 0.85 to 0.77.
+- The rule for wild values cut a small island's recall from 0.85 to 0.77.
 - By reading, the recovery that O404's fix makes inherits the other side's `doubted_recovery`, and so may drop a suspension.

@@ -90,3 +90,13 @@ def test_so_does_a_stack_of_masked_files_or_an_added_alpha(option):
     subprocess.run(["gdalbuildvrt", option, "a.vrt", "one.tif", "two.tif"], check=True)
     rasters.run(*LABEL)
     assert (np.load("map.npy") == 255).sum() == 5 * 30
+
+
+@pytest.mark.parametrize("options", [[], ["-addalpha"], ["-addalpha", "-hidenodata"]])
+def test_a_file_with_a_mask_and_a_nodata_value_keeps_the_holes_of_both(options):
+    values = np.float32(np.random.default_rng(0).normal(size=(3, 20, 30)))
+    values[:, -2:] = -99
+    rasters.write("a.tif", values, nodata=-99, mask=np.broadcast_to(np.arange(20)[:, None] >= 5, (20, 30)))
+    subprocess.run(["gdalbuildvrt", *options, "a.vrt", "a.tif"], check=True)
+    rasters.run(*LABEL)
+    assert (np.load("map.npy") == 255).sum() == (5 + 2) * 30

@@ -9,4 +9,4 @@
 
 **Cause.** The fix of Z13 is incomplete, and did not cause this. `without_stale_names` takes any encoding to show that there was no arithmetic, but `write_crs` puts `grid_mapping` there. It should ask for `source`. `beside_its_file` gives up on other names of dimensions, and on a window of over 64 pixels of the file.
 
-**Open.** No fix has been tried. The test is `tests/python/test_stale_band_names.py`.
+**Fix.** A single band names a class only if its encoding has a `source` or a `dtype`. Bands that have exactly the values of others in their file get those bands' numbers back, as [Z13](Z13-complement-takes-the-bands-name.md) tells, whatever their stride and the names of their last two dimensions. The test is `tests/python/test_stale_band_names.py`.

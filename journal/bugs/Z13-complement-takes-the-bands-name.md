@@ -23,3 +23,7 @@ The same function misnames a Zarr whose bands were numbered from 0 and then cut:
 **Still open.** Renumbering followed by arithmetic, or any of the three once it is saved, leaves no trace. `test_nor_do_they_after_arithmetic` is expected to fail.
 
 **Undone.** The comparison with the file's values [took sound bands' names away](X481-sound-bands-lose-their-names.md). Only the rule for a single band is left.
+
+**Renumbering, by equality.** If every band equals exactly one band of its file in the middle 64 x 64 pixels, and the file still has those names, the bands get their true numbers back. No name is ever taken away, so filtered bands keep theirs. The test is `tests/python/test_stale_band_names.py`. It costs that one read. And whoever mends a misnamed file by permuting the values under `copy(data=...)` now sees the names move too, since that array is identical to a renumbered one.
+
+**Still open.** A band that was joined from another file equals none of the first file's, and neither does a sound band that was edited in place. Renumbering also passes after arithmetic or saving, and if the middle is flat or has no data.

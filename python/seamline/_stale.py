@@ -15,40 +15,64 @@ from ._sources import its_file
 SIDE = 64
 
 
-def beside_its_file(value: Any) -> list[tuple[int, Array, Array]]:
-    """For each band, its number, some of its values and those that its file has there. It is empty if that is not known."""
-    if (
-        getattr(value, "dims", ()) != ("band", "y", "x")
-        or not set(value.dims) <= set(getattr(value, "coords", ()))
-        or not value.size
-    ):
-        return []
+def beside_its_file(value: Any) -> tuple[Array, Array, list[str]] | None:
+    """Some pixels of its bands, the same of all its file's bands with NaN for no data, and the names of those, if known."""
+    dimensions, coordinates = getattr(value, "dims", ()), getattr(value, "coords", ())
+    if len(dimensions) != 3 or dimensions[0] != "band" or not value.size:
+        return None
+    if not all(it in coordinates and value[it].dtype.kind in "iuf" for it in dimensions):
+        return None
     with its_file(value) as file:
-        numbers = value["band"].values.tolist()
-        if file is None or not set(numbers) <= set(file.indexes):
-            return []
+        if file is None or not set(value["band"].values.tolist()) <= set(file.indexes) or len(set(file.dtypes)) > 1:
+            return None
         top, left = (max(0, (side - SIDE) // 2) for side in value.shape[1:])
         part = value[:, top : top + SIDE, left : left + SIDE]
-        columns, rows = np.floor(~file.transform @ tuple(np.meshgrid(part["x"], part["y"]))).astype(int)
+        columns, rows = np.floor(~file.transform @ tuple(np.meshgrid(part[dimensions[2]], part[dimensions[1]])))
+        if not ((rows >= 0) & (rows < file.height) & (columns >= 0) & (columns < file.width)).all():
+            return None
+        is_near = np.maximum(abs(rows - rows[0, 0]), abs(columns - columns[0, 0])) < SIDE
+        rows, columns = rows[is_near].astype(int), columns[is_near].astype(int)
         window = tuple((it.min(), it.max() + 1) for it in (rows, columns))
-        if any(
-            start < 0 or end > min(side, start + SIDE) for (start, end), side in zip(window, file.shape, strict=True)
-        ):
-            return []
-        stored = file.read(list(map(int, numbers)), window=window)[:, rows - rows.min(), columns - columns.min()]
-    shown = np.asarray(part)
-    has_data = np.isfinite(shown) & np.isfinite(stored) & (stored != file.nodata)
-    return [(int(number), shown[at][has_data[at]], stored[at][has_data[at]]) for at, number in enumerate(numbers)]
+        stored = file.read(window=window)[:, rows - rows.min(), columns - columns.min()]
+        return np.asarray(part)[:, is_near], np.where(stored == file.nodata, np.nan, stored), list(file.descriptions)
 
 
 def has_its_files_values(value: Any) -> bool:
     """Whether floats show that they were only masked, and not scaled as well."""
-    bands = beside_its_file(value)
-    return any(stored.any() for *_, stored in bands) and all((shown == stored).all() for _, shown, stored in bands)
+    if (found := beside_its_file(value)) is None:
+        return False
+    shown, stored = found[0], found[1][value["band"].values.astype(int) - 1]
+    has_data = np.isfinite(shown) & np.isfinite(stored)
+    return bool(stored[has_data].any() and (shown == stored)[has_data].all())
+
+
+def with_its_files_numbers(value: Any, names: list[str]) -> Any:
+    """If each band has exactly the values of one band of the file with these names, it gets that one's number back."""
+    try:
+        found = beside_its_file(value)
+    except OSError:
+        # An array in memory does not need its file any more, and any other fails when it is read.
+        return value
+    if found is None or found[2] != names:
+        return value
+    shown, stored, _ = found
+    has_data = np.isfinite(shown).all(0) & np.isfinite(stored).all(0)
+    shown, stored = shown[:, has_data], stored[:, has_data]
+    if (shown == stored[value["band"].values - 1]).all():
+        return value
+    numbers = [np.flatnonzero((stored == band).all(1)) + 1 for band in shown]
+    # Flat bands can be equal by chance.
+    if (
+        (shown == shown[:, :1]).all(1).any()
+        or any(len(it) != 1 for it in numbers)
+        or len(np.unique(numbers)) < len(numbers)
+    ):
+        return value
+    return value.assign_coords(band=np.concatenate(numbers))
 
 
 def without_stale_names(value: Any) -> Any:
-    """rioxarray's `long_name` outlasts arithmetic, after which a single band may stand for another class."""
+    """rioxarray's `long_name` outlasts renumbering, and arithmetic, after which a single band may stand for another class."""
     if (
         "long_name" not in value.attrs
         or "band" not in getattr(value, "coords", ())
@@ -56,10 +80,10 @@ def without_stale_names(value: Any) -> Any:
     ):
         return value
     names = np.atleast_1d(value.attrs["long_name"]).tolist()
-    if len(names) == 1 and value["band"].size == 1 and not value.encoding:
+    if len(names) == 1 and value["band"].size == 1 and not {"source", "dtype"} & value.encoding.keys():
         # It may be `1 - p`. Without its number the name gives no class its own, but a legend must still agree with it.
         return value.drop_vars("band")
-    return value
+    return with_its_files_numbers(value, names) if len(names) > 1 else value
 
 
 def check_computes_with_its_mask(value: Any, look: Look) -> None:

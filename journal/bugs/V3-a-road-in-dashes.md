@@ -14,4 +14,6 @@
 
 **Tails, later.** What is left of a polygon after a morphological opening by one pixel is now drawn as a sliver, if it is over 16 pixels long. A shorter part is the tip of a corner, and goes by the centres as in GDAL. `test_so_does_a_track_that_leaves_a_wide_yard` shows it. Each long polygon that is not convex takes two buffers more.
 
-**Undone.** It also drew [hairline spikes](X487-a-hairline-spike-takes-pixels.md) over their neighbours. Tails are open, and that test is expected to fail.
+**Undone.** It also drew [hairline spikes](X487-a-hairline-spike-takes-pixels.md) over their neighbours.
+
+**Tails, with a least width.** That fix is back, with a second opening that takes away whatever is narrower than a tenth of a pixel. Such a part is taken for a spike, and goes by the centres. It costs two more buffers.

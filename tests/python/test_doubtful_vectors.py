@@ -55,7 +55,6 @@ def test_a_road_that_is_narrower_than_a_pixel_shows_all_along(metres):
         assert (rasters.read(burnt)[rows, columns] == 1).all()
 
 
-@pytest.mark.known_bug("V3")
 def test_so_does_a_track_that_leaves_a_wide_yard():
     like = rasters.write("scores.tif", LOGITS, transform=GRID)
     yard = shapely.box(*GRID @ (5.7, 45.3), *GRID @ (45.3, 5.7))

@@ -105,6 +105,22 @@ def test_worse_weights_are_not_kept(team):
     assert team.accuracy() > 0.95
 
 
+def test_weights_from_which_a_class_would_vanish_lose_the_comparison(team):
+    for path in team.folder.glob("**/features.tif"):
+        with rasterio.open(path) as raster:
+            odds = np.exp(raster.read())
+        write_raster(path, odds / odds.sum(0))
+    shutil.rmtree(team.folder / "nights")
+    team.annotate(ONE_CLASS_MISSING)
+    assert "would vanish" in team.run().stderr and not team.current.exists()
+    team.annotate(CODES)
+    team.publish()
+    team.annotate(ONE_CLASS_MISSING)
+    report = team.publish()
+    assert report["kept"] == "previous" and "learned_do_not_fit" in report
+    assert team.accuracy() > 0.95
+
+
 def test_learning_starts_from_last_nights_weights(team):
     learn = ["learn", team.folder / "train", "--legend", team.folder / "legend.json", "-o", team.folder / "w.json", "--json"]
     warm = jobs.events_of(jobs.succeed(*learn, "--weights", team.current / "weights.json"))[-1]

@@ -80,13 +80,7 @@ def test_a_class_without_annotations_does_not_vanish_in_silence():
     run("label", write("without.tif", rasters.softmax(logits)), *options)
 
 
-@pytest.mark.parametrize(
-    "form",
-    [
-        *(pytest.param(it, marks=pytest.mark.known_bug("Q43")) for it in ("logits", "log probabilities", "percent")),
-        "other features",
-    ],
-)
+@pytest.mark.parametrize("form", ["logits", "log probabilities", "percent", "other features"])
 def test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form(form):
     truth, logits, _ = land(classes=4, lead=4)
     chances = rasters.softmax(logits)

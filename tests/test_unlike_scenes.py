@@ -62,7 +62,23 @@ def test_snow_among_reflectances_is_not_in_other_units():
     assert run(*LEARN)["scenes"] == 2
 
 
+def test_snow_that_is_ten_times_brighter_only_on_some_classes_is_not_either():
+    write_scenes("features", lambda image: 4 * image, lambda image: 10 * image + 3150)
+    assert run(*LEARN)["scenes"] == 2
+
+
 @pytest.mark.known_bug("L224")
+def test_ten_bits_and_twelve_are_refused():
+    write_scenes("features", lambda image: 4 * image, lambda image: 16 * image)
+    assert "different units" in refusal(*LEARN)
+
+
+@pytest.mark.parametrize("role", ["features", "guide"])
+def test_twelve_bits_and_sixteen_are_refused(role):
+    write_scenes(role, lambda image: 16 * image, lambda image: 256 * image)
+    assert "different units" in refusal(*LEARN)
+
+
 def test_reflectances_out_of_a_thousand_and_out_of_ten_thousand_are_refused():
     write_scenes("features", lambda image: 4 * image, lambda image: 40 * image)
     assert "different units" in refusal(*LEARN)

@@ -12,4 +12,6 @@ A tester of learning and the numbers left this as a lead, and its fixer repeated
 
 **Closer units, later.** Bytes against reflectances or 12 bits differ only 8 to 16 times. They are now refused if three bands are all bytes in one scene, and mostly too large for bytes in another. The old control for snow was just that, twelve times some bytes, so its successor multiplies reflectances.
 
-**Still open.** Reflectances out of 1,000 and out of 10,000 have the values of bare ground and of snow, and the sample sees nothing else. To compare the scenes class by class might tell them apart, and was not tried. A test is expected to fail.
+**Class by class, later.** Reflectances out of 1,000 and out of 10,000 have the values of bare ground and of snow. But other units multiply every class in every band by one factor, and snow does not. Scenes that are next in brightness are now refused if two or more classes all grow by 10, or all by 16, in three or more bands.
+
+**Still open.** Other factors below 25 pass, such as the 4 between 10 bits and 12, which a low sun can give too. So do scenes whose samples share fewer than two classes, and those whose ground differs by over a tenth, as that of two seasons does. A wider rule would refuse the control for snow. `test_ten_bits_and_twelve_are_refused` is expected to fail.

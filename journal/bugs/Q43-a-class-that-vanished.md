@@ -12,6 +12,8 @@ Logits look like any other features, so for them there is only the report. Learn
 
 **Cost.** One more sample before such a job.
 
-**An attempt for logits, undone.** The weights themselves tell logits from other features: several classes win wherever their own band leads. We refused such features too, and percent. But the nightly script then ended at tonight's weights, where it should keep last night's, and three of its tests failed. The script must first take that refusal for a lost comparison. `test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form` is expected to fail.
+**An attempt for logits, undone.** The weights themselves tell logits from other features: several classes win wherever their own band leads. We refused such features too, and percent. But the nightly script then ended at tonight's weights, where it should keep last night's, and three of its tests failed. The script must first take that refusal for a lost comparison. A second attempt [refused a standardised image](X482-a-standardised-image-is-taken-for-logits.md).
 
-**Still open.** Logits that were shifted above 0 are not refused, since in an image of three bands sand may lead in red and trees in green. `test_a_class_does_not_vanish_from_logits_in_bytes` is expected to fail.
+**Logits, at last.** Percent and logarithms of probabilities are told by their sums. For logits, the weights must follow the bands as before, and only those pixels count that are unlike any annotated one, by the gate's own measure. In the standardised image the spare band leads on annotated trees, so it passes. One with unannotated ground that leads in that band is refused, and cannot be told from logits. The nightly script takes a refusal by tonight's weights for a lost comparison, if last night's have labeled the same scenes. The tests are `test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form` and `test_weights_from_which_a_class_would_vanish_lose_the_comparison`.
+
+**Still open.** Logits that were shifted above 0 are not refused, since in an image of three bands sand may lead in red and trees in green. Nor are logits whose missing class is much like annotated ground. `test_a_class_does_not_vanish_from_logits_in_bytes` is expected to fail.

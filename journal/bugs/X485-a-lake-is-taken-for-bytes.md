@@ -6,4 +6,10 @@
 
 **Cause.** The later fix of L224 caused it. `is_narrower_than` in `units.rs` takes any whole values up to 255 for bytes, though both files have 16 bits.
 
-**Open.** No fix has been tried. We kept the refusal, since it ends a wrong answer. The test is `tests/python/test_dark_scenes.py`.
+**Fix.** The sample now reads the annotations too. A dark scene passes if each of its classes is about as dark in some brighter scene. Each scene below a gap must pass by itself, so a lake does not vouch for a scene of bytes. The test is `tests/python/test_dark_scenes.py`.
+
+**Rightly refused.** If the sample meets no annotated water in a brighter scene, the lake has two meanings: its values would also do for bytes of red soil. The same holds if it misses the lake's own annotations.
+
+**Not chosen.** The type of the file says nothing, since bytes are often saved in a wider one. To undo `is_narrower_than` would bring L224 back.
+
+**Cost.** Up to 64 windows of each scene's annotations are read before learning.

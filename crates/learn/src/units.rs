@@ -3,7 +3,9 @@
 //! It goes only by each band's mean and deviation, which weights of every release have. Other ground or another season
 //! moves a band by a few times its size, and snow by ten; other units move it by 39 (bytes and reflectances) or more.
 
-use seamline_model::{InputError, is_nodata_code};
+use std::collections::BTreeMap;
+
+use seamline_model::{InputError, Label, is_nodata_code};
 
 /// A value is far too large at so many times its band's usual size, or at so many deviations from its mean.
 const SIZES_MAX: f64 = 15.0;
@@ -12,6 +14,11 @@ const DEVIATIONS_MAX: f64 = 50.0;
 const SIZES_ABSURD: f64 = 50.0;
 /// A band is far too small at this share of its usual size.
 const SIZE_MIN: f64 = 1.0 / 25.0;
+/// Light and season change the size of a class by less than this factor.
+const GROWTH_MAX: f32 = 4.0;
+/// One more digit and four more bits multiply all values by these, which a sample shows to within that share.
+const RESCALINGS: [f32; 2] = [10.0, 16.0];
+const RESCALING_ERROR: f32 = 0.1;
 /// Fewer examples show nothing.
 const EXAMPLES_MIN: usize = 16;
 /// Infinities, and the codes for missing data in floats, are at least this large. They have no units.
@@ -124,24 +131,67 @@ impl Size {
 
     /// Whether these are bytes, and the other's are mostly too large for bytes, as reflectances and 12 bits are.
     fn is_narrower_than(self, other: Size) -> bool {
-        self.is_whole && self.most <= 255.0 && other.median > 255.0 && other.median > 4.0 * self.median
+        self.is_whole && self.most <= 255.0 && other.median > 255.0 && other.median > GROWTH_MAX * self.median
     }
 }
 
-/// Refuses scenes, each with its name and the sizes of its bands, that fall into groups with different units. One band
-/// may rightly differ much, as heights do. So either three or more all do, or fractions of 1 stand against whole numbers.
-pub fn check_alike(scenes: &[(&str, Vec<Option<Size>>)]) -> Result<(), InputError> {
-    for band in 0..scenes.iter().map(|(_, sizes)| sizes.len()).min().unwrap_or(0) {
-        let mut sorted: Vec<_> = scenes.iter().filter_map(|(name, sizes)| Some((sizes[band]?, name, sizes))).collect();
+/// The size of each band in a sample of a scene.
+pub struct Sizes {
+    pub overall: Vec<Option<Size>>,
+    /// The same for each class that is annotated often enough there.
+    pub by_class: BTreeMap<Label, Vec<Option<Size>>>,
+}
+
+fn pairs<'a>(ones: &'a [Option<Size>], others: &'a [Option<Size>]) -> impl Iterator<Item = (Size, Size)> + 'a {
+    ones.iter().zip(others).filter_map(|(one, other)| one.zip(*other))
+}
+
+impl Sizes {
+    /// One band may rightly differ much, as heights do. So either three or more all do, or in this `band` fractions of 1
+    /// stand against whole numbers.
+    fn are_far_below(&self, other: &Sizes, band: usize) -> bool {
+        let all = || pairs(&self.overall, &other.overall);
+        let are_fractions = |(small, large): (Size, Size)| {
+            small.is_far_below(large) && small.most < 2.0 && !small.is_whole && large.is_whole && large.median > 10.0
+        };
+        self.overall[band].zip(other.overall[band]).is_some_and(are_fractions)
+            || (all().count() > 2
+                && all().all(|(small, large)| small.is_far_below(large) || small.is_narrower_than(large)))
+    }
+
+    /// How many times larger a class is in another scene, in each band that shows it.
+    fn growth(&self, other: &Sizes, class: Label) -> Vec<f32> {
+        let both = self.by_class.get(&class).zip(other.by_class.get(&class));
+        both.into_iter().flat_map(|(ours, theirs)| pairs(ours, theirs)).map(|(a, b)| b.median / a.median).collect()
+    }
+
+    /// Whether each of its classes is about as dark in one of some brighter scenes, as the water of a lake is.
+    fn are_of_dark_ground<'a>(&self, brighter: impl Iterator<Item = &'a Sizes> + Clone) -> bool {
+        let is_alike = |growth: Vec<f32>| !growth.is_empty() && growth.iter().all(|it| it.max(it.recip()) < GROWTH_MAX);
+        let recurs = |&class: &Label| brighter.clone().any(|other| is_alike(self.growth(other, class)));
+        !self.by_class.is_empty() && self.by_class.keys().all(recurs)
+    }
+
+    /// Whether several classes grow by one of the [`RESCALINGS`] in three or more bands, and none by anything else. Snow
+    /// brightens each class in its own way.
+    fn are_rescaled_in(&self, other: &Sizes) -> bool {
+        let growths = || self.by_class.keys().map(|&class| self.growth(other, class));
+        let fits = |factor: &f32| growths().flatten().all(|it| (it / factor - 1.0).abs() < RESCALING_ERROR);
+        growths().filter(|it| it.len() > 2).count() > 1 && RESCALINGS.iter().any(fits)
+    }
+}
+
+/// Refuses scenes, each with its name, that fall into groups with different units.
+pub fn check_alike(scenes: &[(&str, Sizes)]) -> Result<(), InputError> {
+    for band in 0..scenes.iter().map(|(_, sizes)| sizes.overall.len()).min().unwrap_or(0) {
+        let mut sorted: Vec<_> =
+            scenes.iter().filter_map(|(name, sizes)| Some((sizes.overall[band]?, name, sizes))).collect();
         sorted.sort_by(|a, b| a.0.median.total_cmp(&b.0.median));
-        for (&(small, one, smalls), &(large, other, larges)) in sorted.iter().zip(sorted.iter().skip(1)) {
-            let pairs = || smalls.iter().zip(larges).filter_map(|(small, large)| small.zip(*large));
-            let are_all_apart = || {
-                pairs().count() > 2
-                    && pairs().all(|(small, large)| small.is_far_below(large) || small.is_narrower_than(large))
-            };
-            let is_rescaled = small.most < 2.0 && !small.is_whole && large.is_whole && large.median > 10.0;
-            if (small.is_far_below(large) && is_rescaled) || are_all_apart() {
+        for (darker, brighter) in (1..sorted.len()).map(|at| sorted.split_at(at)) {
+            let ((large, other, larges), next) = (brighter[0], &darker[darker.len() - 1]);
+            let mut apart = darker.iter().rev().take_while(|it| it.2.are_far_below(larges, band));
+            let unexplained = apart.find(|it| !it.2.are_of_dark_ground(brighter.iter().map(|it| it.2)));
+            if let Some((small, one, _)) = unexplained.or(next.2.are_rescaled_in(larges).then_some(next)) {
                 return Err(InputError::Invalid(format!(
                     "{one} and {other} seem to be in different units: band {} is usually about {} in the one, and {} \
                      in the other; convert all scenes to the same units. If they are right as they are, give \

@@ -1,8 +1,9 @@
 //! A look at a sample of an image, before weights are used on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seamline_model::{Image, InputError, Isa, Pixels, Rect, Sampler, Scene};
+use seamline_model::{Grid, Image, InputError, Isa, Patch, Pixels, Rect, Sampler, Scene, UNLABELED, math};
 
 use super::Gate;
 use super::texture::{CELL, cells_of};
@@ -43,6 +44,12 @@ pub struct Familiarity {
 }
 
 impl Gate {
+    /// Tells whether the values of a pixel of this image are unlike any annotated pixel's.
+    pub fn foreign_values(&self, image: &Arc<dyn Image>, isa: Isa) -> impl Fn(&[f32]) -> bool {
+        let textures = self.over(image, isa).textures;
+        move |pixel| self.colours.novelty(&textures.project(pixel), isa) > 1.0
+    }
+
     /// That of an `area` of an image, going by a sample. If the features are a network's scores, the `stored` ones say
     /// which pixels have data, at less cost.
     pub fn familiarity(
@@ -52,7 +59,7 @@ impl Gate {
         area: Rect,
         isa: Isa,
     ) -> Result<Familiarity, InputError> {
-        let trust = self.over(image, isa);
+        let (trust, is_foreign) = (self.over(image, isa), self.foreign_values(image, isa));
         let (mut all, mut unfamiliar, mut foreign) = (0u32, 0u32, 0u32);
         let mut look = Look::default();
         for Sampled { window, pixels } in sample(stored, area, self.has_fallback())? {
@@ -61,8 +68,7 @@ impl Gate {
             all += pixels.len() as u32;
             unfamiliar += untrusted().count() as u32;
             if !self.has_fallback() {
-                let is_foreign = |pixel: &&Vec<f32>| self.colours.novelty(&trust.textures.project(pixel), isa) > 1.0;
-                foreign += untrusted().filter(is_foreign).count() as u32;
+                foreign += untrusted().filter(|pixel| is_foreign(pixel)).count() as u32;
                 let first = Rect { height: 1, width: 1, ..cells_of(window, CELL) };
                 look.textures.extend(trust.textures.of_cells(first)?);
                 look.pixels.extend(pixels.into_iter().map(|(_, pixel)| pixel));
@@ -98,44 +104,89 @@ impl Recipe {
         holds_scores: bool,
         workers: &dyn Workers,
     ) -> Result<(), InputError> {
-        let sizes = |image: &Arc<dyn Image>| {
-            let windows = sample(&**image, image.extent(), false)?;
-            let of_band = |band| Size::of(windows.iter().flat_map(|it| &it.pixels).map(|(_, pixel)| pixel[band]));
-            Ok::<_, InputError>((0..image.bands() - image.guide_bands()).map(of_band).collect())
-        };
-        let features = scenes.iter().filter(|_| !holds_scores).map(|scene| scene.clone() as Arc<dyn Image>).collect();
-        let guides: Vec<_> = scenes.iter().filter_map(|scene| scene.guide()).collect();
+        let features = scenes.iter().filter(|_| !holds_scores).map(|it| (it.clone() as Arc<dyn Image>, it)).collect();
+        let guides: Vec<_> = scenes.iter().filter_map(|scene| Some((scene.guide()?, scene))).collect();
         for images in [features, guides].iter().filter(|images| images.len() > 1) {
-            let named =
-                images.iter().zip(workers::map(workers, images, sizes)).map(|(image, it)| Ok((image.name(), it?)));
+            let sizes = workers::map(workers, images, |(image, scene)| sizes_of(&**image, &***scene));
+            let named = images.iter().zip(sizes).map(|((image, _), it)| Ok((image.name(), it?)));
             units::check_alike(&named.collect::<Result<Vec<_>, InputError>>()?)?;
         }
         Ok(())
     }
 
-    /// A class that `is_absent` from some weights, although an area of these features is a network's probabilities
-    /// that often favour it.
+    /// A class that `is_absent` from some weights, although an area of these features is a network's scores that often
+    /// favour it. `scored` is what those weights make of the image.
     pub fn vanishing_class(
         &self,
         image: &dyn Image,
+        scored: &dyn Grid,
         area: Rect,
         is_absent: &[bool],
+        is_foreign: &dyn Fn(&[f32]) -> bool,
     ) -> Result<Option<usize>, InputError> {
         let labels = is_absent.len();
         if self.bands.len() != labels || !is_absent.contains(&true) {
             return Ok(None);
         }
-        let mut wins = vec![0; labels];
-        for (_, pixel) in sample(image, area, false)?.into_iter().flat_map(|sampled| sampled.pixels) {
-            let adds_up = |total: &f32| (pixel.iter().sum::<f32>() / total - 1.0).abs() < 0.05;
-            if pixel.iter().any(|&value| value < 0.0) || ![1.0, 255.0].iter().any(adds_up) {
-                return Ok(None);
-            }
-            (0..labels).max_by(|&a, &b| pixel[a].total_cmp(&pixel[b])).into_iter().for_each(|best| wins[best] += 1);
+        let (sample, mut wins) = (sample(image, area, false)?, vec![0; labels]);
+        let pixels = || sample.iter().flat_map(|it| &it.pixels).map(|(_, pixel)| pixel);
+        let are_distributions = pixels().all(|it| is_a_distribution(it));
+        let may_be_logits = pixels().flatten().filter(|&&value| value < 0.0).count() > pixels().count() / 10;
+        if !(are_distributions || (may_be_logits && follow_bands(scored, &sample, is_absent)?)) {
+            return Ok(None);
         }
-        let least = wins.iter().sum::<usize>() / 100;
+        // A standardised image can look like logits. But there the spare band leads on ground that was annotated.
+        pixels().filter(|it| are_distributions || is_foreign(it)).for_each(|pixel| wins[best_band(pixel)] += 1);
+        let least = pixels().count() / 100;
         Ok((0..labels).find(|&label| is_absent[label] && wins[label] > least))
     }
+}
+
+/// Those of the features or the guide of a scene.
+fn sizes_of(image: &dyn Image, scene: &dyn Scene) -> Result<units::Sizes, InputError> {
+    let (windows, mut by_class) = (sample(image, image.extent(), false)?, BTreeMap::<_, Vec<&[f32]>>::new());
+    for Sampled { window, pixels } in &windows {
+        let mut labels = vec![UNLABELED; window.area()];
+        scene.annotations(*window, &mut labels)?;
+        pixels.iter().for_each(|(at, pixel)| by_class.entry(labels[*at]).or_default().push(pixel));
+    }
+    let sizes = |pixels: &[&[f32]]| -> Vec<_> {
+        (0..image.bands() - image.guide_bands()).map(|band| Size::of(pixels.iter().map(|it| it[band]))).collect()
+    };
+    let overall = sizes(&by_class.values().flatten().copied().collect::<Vec<_>>());
+    by_class.remove(&UNLABELED);
+    let by_class = by_class.iter().map(|(&class, pixels)| (class, sizes(pixels)));
+    Ok(units::Sizes { overall, by_class: by_class.filter(|(_, sizes)| sizes.iter().any(Option::is_some)).collect() })
+}
+
+/// Whether some values are the probabilities of all classes, in any usual units or as logarithms.
+fn is_a_distribution(pixel: &[f32]) -> bool {
+    let is_one = |sum: f32| (sum - 1.0).abs() < 0.05;
+    let adds_up = |total: &f32| is_one(pixel.iter().sum::<f32>() / total);
+    match pixel.iter().all(|&value| value >= 0.0) {
+        true => [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0].iter().any(adds_up),
+        false => is_one(pixel.iter().map(|&it| math::exp_f32(it)).sum()),
+    }
+}
+
+fn best_band(pixel: &[f32]) -> usize {
+    (0..pixel.len()).max_by(|&a, &b| pixel[a].total_cmp(&pixel[b])).expect("a pixel has a band")
+}
+
+/// Whether weights treat the bands as their classes' logits: several classes win nearly wherever their own band leads.
+fn follow_bands(scored: &dyn Grid, sample: &[Sampled], is_absent: &[bool]) -> Result<bool, InputError> {
+    let (labels, mut patch) = (is_absent.len(), Patch::default());
+    let (mut leads, mut wins) = (0, vec![0; labels]);
+    for Sampled { window, pixels } in sample {
+        scored.read(*window, &mut patch)?;
+        for (at, band) in pixels.iter().map(|(at, pixel)| (at, best_band(pixel))).filter(|&(_, band)| !is_absent[band])
+        {
+            let scores = &patch.scores[at * labels..][..labels];
+            leads += 1;
+            wins[band] += usize::from(scores.iter().all(|&score| score <= scores[band]));
+        }
+    }
+    Ok(3 * wins.iter().sum::<usize>() > 2 * leads && wins.iter().filter(|&&wins| wins > leads / 20).count() > 1)
 }
 
 fn check_units(image: &dyn Image, area: Rect, bands: &[Band]) -> Result<(), InputError> {

@@ -17,7 +17,7 @@ SIDE = 64
 
 def beside_its_file(value: Any) -> tuple[Array, Array, list[str]] | None:
     """Some pixels of its bands, the same of all its file's bands with NaN for no data, and the names of those, if known."""
-    dimensions, coordinates = getattr(value, "dims", ()), getattr(value, "coords", ())
+    dimensions, coordinates = list(getattr(value, "dims", ())), getattr(value, "coords", ())
     if len(dimensions) != 3 or dimensions[0] != "band" or not value.size:
         return None
     if not all(it in coordinates and value[it].dtype.kind in "iuf" for it in dimensions):

@@ -743,6 +743,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [X485. A scene of a lake is taken for bytes](X485-a-lake-is-taken-for-bytes.md)
 - [X486. The sure pixels of a rare class are taken for stray bytes](X486-a-rare-class-is-taken-for-stray-bytes.md)
 - [X487. A polygon's hairline spike takes its neighbour's pixels](X487-a-hairline-spike-takes-pixels.md)
+- [X488. An added alpha over a file with a mask and a nodata value is refused](X488-an-added-alpha-over-a-mask-and-nodata.md)
 - [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [Y2. One error in a file of hints ended a voter](Y2-an-error-in-a-file-of-hints.md)
 - [Y3: a node of format 5 could lead an upgraded cluster](Y3-a-node-of-format-5-can-lead.md)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -136,3 +137,12 @@ def test_polygons_that_were_edited_after_their_raster_are_not_passed_over(ending
     os.utime(polygons, (made + 3600,) * 2)
     assert f"annotations.{ending}" in refusal(*LEARN, "--overwrite")
     assert run(*LEARN, "--overwrite", "--trust-input")["scenes"] == 2
+
+
+@pytest.mark.known_bug("L222")
+def test_edited_polygons_are_not_passed_over_in_a_copy_without_times():
+    write_scenes("features", lambda image: image, lambda image: image)
+    Path("scenes/1/annotations.geojson").write_text("{}")
+    os.utime("scenes/1/annotations.tif", (1e9, 1e9))
+    shutil.copytree(Path("scenes").rename("original"), "scenes", copy_function=shutil.copy)
+    assert "annotations.geojson" in refusal(*LEARN)

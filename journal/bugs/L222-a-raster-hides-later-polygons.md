@@ -11,3 +11,5 @@ A tester of learning and the numbers left this as a lead, and its fixer repeated
 **Test.** `test_polygons_that_were_edited_after_their_raster_are_not_passed_over`.
 
 **Cost.** Four more files are looked for in each scene's folder.
+
+**Still open.** No fix has been tried for a copy or a Zarr. `test_edited_polygons_are_not_passed_over_in_a_copy_without_times` is expected to fail.

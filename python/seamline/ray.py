@@ -73,7 +73,10 @@ class Cluster:
     _supervisor: Any
 
     def nodes(self) -> list[dict[str, Any]]:
-        """Each node's `address`, its `pid`, how often it was `restarted`, and its `last_words` if it is down."""
+        """Each node's `address`, its `pid`, how often it was `restarted`, and its `last_words` if it is down.
+
+        A node that was drained is left out.
+        """
         return ray.get(self._supervisor.survey.remote())  # type: ignore[no-any-return]
 
     def stop(self) -> None:
@@ -148,12 +151,12 @@ def start(
 
 
 def flags(options: dict[str, Any]) -> list[str]:
-    """Keywords as flags of `seamline node`. A list repeats its flag."""
+    """Keywords as flags of `seamline node`. A list repeats its flag, and `True` gives a switch."""
     words = []
     for name, given in options.items():
         for value in given if isinstance(given, (list, tuple)) else [given]:
-            if value is not None:
-                words.append(f"--{name.replace('_', '-')}={value}")
+            if value is not None and value is not False:
+                words.append(f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}"))
     return words
 
 
@@ -282,7 +285,7 @@ class Supervisor:
             except ray.exceptions.RayError as error:
                 if host := ray_nodes().get(id):
                     found.append(description(f"{host}:{self.plan.port}", None, self.deaths[id], f"error: {error}"))
-        return found
+        return [node for node in found if node]
 
     def stop(self) -> None:
         with self.lock:
@@ -316,7 +319,7 @@ def lock_folder(home: Path) -> IO[str]:
 
 @ray.remote(num_cpus=0, max_restarts=-1)
 class Keeper:
-    """Runs one node, and runs it again whenever it ends. Whatever keeps it from starting is tried again too."""
+    """Runs one node, and runs it again unless it was drained. Whatever keeps it from starting is tried again too."""
 
     def __init__(self, plan: Plan, key: bytes, host: str, slots: int, seeds: list[str], is_worker: bool) -> None:
         self.plan, self.key, self.host, self.slots, self.slot = plan, key, host, slots, 0
@@ -328,6 +331,8 @@ class Keeper:
         self.key_file: Path | None = None
         self.process: subprocess.Popen[bytes] | None = None
         self.obstacle: str | None = None
+        self.has_left, self.stay = False, f"{plan.call} {ray.get_runtime_context().get_node_id()}"
+        """A drain holds while this call's cluster runs and this machine is in Ray."""
         self.attempt()
         threading.Thread(target=self.keep, daemon=True).start()
 
@@ -352,8 +357,16 @@ class Keeper:
                 return lock_folder(self.home())
         raise BlockingIOError(f"{self.home()} is in use by the nodes of an earlier start")
 
-    def spawn(self) -> subprocess.Popen[bytes]:
+    def mark_of_leaving(self) -> Path:
+        """Tells of a drain to the keeper with which Ray replaces this one."""
+        return self.home() / "left"
+
+    def spawn(self) -> subprocess.Popen[bytes] | None:
         self.claim = self.claim or self.take_slot()
+        with contextlib.suppress(FileNotFoundError):
+            self.has_left = self.mark_of_leaving().read_text() == self.stay
+        if self.has_left:
+            return None
         # The disk may have been replaced, or the temporary folder cleaned.
         if not Path(self.claim.name).exists():
             self.claim = lock_folder(self.home())
@@ -375,16 +388,20 @@ class Keeper:
         return True
 
     def keep(self) -> None:
-        while True:
-            if self.process:
-                self.process.wait()
+        while not self.has_left:
+            if self.process and self.process.wait() == 0:
+                self.has_left = True
+                self.mark_of_leaving().write_text(self.stay)
+                return
             time.sleep(RESTART_AFTER_SECONDS)
             with self.lock:
                 if self.is_stopped:
                     return
                 self.restarted += self.attempt()
 
-    def describe(self) -> dict[str, Any]:
+    def describe(self) -> dict[str, Any] | None:
+        if self.has_left:
+            return None
         lines = []
         if self.process and self.process.poll() is not None:
             with contextlib.suppress(OSError):

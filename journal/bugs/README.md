@@ -680,6 +680,10 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U352: a revocation cut a submission in two](U352-a-submission-cut-in-two.md)
 - [U353: `fetch` gave up while its result was being made again](U353-a-fetch-that-gave-up-too-soon.md)
 - [U354: a job with a changed input paused for ever beside a small node](U354-a-node-too-small-to-judge.md)
+- [U501. On Ray a drained node is back in seconds, so retiring its machine loses uploads](U501-a-drained-node-returns-on-ray.md)
+- [U502. A script with keys, run again, takes the corrections out of its map and fails](U502-a-script-with-keys-cannot-be-run-again.md)
+- [U503. On Ray, a failed `start` stops the nodes that a recovery needs](U503-no-recovery-on-ray.md)
+- [U504. No switch of a node can be given on Ray](U504-switches-on-ray.md)
 - [U505. `result()` of a submitted update raises, though the update is done](U505-the-result-of-a-submitted-update.md)
 - [V1. An update ignored the pins of a Zarr whose chunks had one size and time](V1-pins-with-one-time.md)
 - [V2. An edit of an updated Zarr also changed its kept parent](V2-an-edit-through-a-link.md)

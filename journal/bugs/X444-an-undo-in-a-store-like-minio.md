@@ -6,4 +6,14 @@
 
 **Cause.** A gap in today's "Let anybody undo a confidence whose map never comes", and no regression. For a Zarr, `vacate` is refused, and `undo_orphans` takes that for success, so `give_up` adds no warning. For a file, `Objects::delete` puts a tombstone. A warning and a sentence in outputs.md may be all that is safe.
 
-**Open.** No fix has been tried. `test_a_failed_run_leaves_no_confidence_or_says_so` is expected to fail.
+**What was done.** After the undo, a command looks at what its companions have left. Its error names each that is still there, whatever the reason. A detached job does not, nor a command that was overtaken.
+
+**Open.** The files stay. None of these ways to remove them was built:
+
+| Option | Why not |
+|---|---|
+| Delete without a condition | A deletion that comes late removes a later run's confirmed confidence |
+| Put tombstones over a Zarr's metadata | They stay too, and the next install would delete them first, without a condition |
+| Refuse a first confidence in such a store | Every confidence is a first one once |
+
+**Test.** `test_a_failed_run_leaves_no_confidence_or_says_so`, whose strict case is expected to fail.

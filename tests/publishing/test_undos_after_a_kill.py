@@ -23,10 +23,7 @@ def kill_before_the_last_record(folder, nights):
     return not (folder / ".seamline/map.vrt/log/00000006.json").exists()
 
 
-@pytest.mark.parametrize(
-    "is_viewed",
-    [pytest.param(True, marks=pytest.mark.known_bug("X445", certain=False)), pytest.param(False, id="control")],
-)
+@pytest.mark.parametrize("is_viewed", [True, pytest.param(False, id="control")])
 def test_statistics_do_not_cost_a_killed_writers_map_its_confidence(disk, nights, is_viewed):
     folders = (disk.path / str(number) for number in range(100))
     if not (folder := next((it for it in folders if kill_before_the_last_record(it, nights)), None)):

@@ -9,9 +9,14 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 
 @pytest.mark.parametrize("name", ["sure.tif", "sure.zarr"])
 @pytest.mark.parametrize(
-    "habit", [pytest.param(as_minio, marks=pytest.mark.known_bug("X444")), pytest.param(lambda _: None, id="control")]
+    ("habit", "may_stay"),
+    [
+        (as_minio, True),
+        pytest.param(as_minio, False, marks=pytest.mark.known_bug("X444")),
+        pytest.param(lambda _: None, False, id="control"),
+    ],
 )
-def test_a_failed_run_leaves_no_confidence_or_says_so(store, nights, habit, name):
+def test_a_failed_run_leaves_no_confidence_or_says_so(store, nights, habit, may_stay, name):
     is_its_commit = lambda it: it.command == "PUT" and it.key == ".seamline/map.tif/log/00000005.json"
     store.bucket.once(is_its_commit, lambda _: error(403, "AccessDenied"))
     refuse = store.bucket.meddle
@@ -21,4 +26,5 @@ def test_a_failed_run_leaves_no_confidence_or_says_so(store, nights, habit, name
     assert failed.returncode == 1
     store.versions(name)
     left = {name, f"{name}/confidence/.zarray"} & store.files().keys()
-    assert not left or "may not belong together" in failed.stderr
+    assert bool(left) == ("may not belong together" in failed.stderr) == (f"left at {store.url(name)}" in failed.stderr)
+    assert may_stay or not left

@@ -10,14 +10,29 @@ use seamline_io::OutputError;
 
 use crate::draft::{Contents, Draft, Terms, Writer};
 use crate::files;
-use crate::log::{Log, Standing};
-use crate::state::{KeptId, Position, Version};
+use crate::log::{Claim, Event, Log, Standing};
+use crate::state::{KeptId, Position, State, Version};
 use crate::storage::Detail;
 
 impl Draft {
     /// Undoes what its run has committed at its own output, if that run's map can never be.
     pub fn undo_without(&self, map: &Draft) -> Result<(), OutputError> {
         self.log.undo_orphans(&map.log, Some(map.ticket().draft.claim))
+    }
+
+    /// Whether its output still has its version after that, or an empty file where a store could not delete that safely.
+    pub fn is_left_without(&self, map: &Draft) -> Result<bool, OutputError> {
+        let look = || {
+            if !map.log.never_comes(map.ticket(), Some(map.ticket().draft.claim))? {
+                return Ok(false);
+            }
+            let (_, state) = self.log.trace(self.ticket())?;
+            let found = self.log.shown(&state, Detail::Sizes)?;
+            let is_undone = state.current.as_ref().is_some_and(|it| it.undoes.is_some() || it.stamps.is_none());
+            let is_left = if is_undone { found.get("").is_some_and(|it| it.size == 0) } else { files::has_map(&found) };
+            Ok(is_left && state.last_claim() == self.ticket().draft.claim.number)
+        };
+        look().map_err(|cause| self.log.failed(cause))
     }
 }
 
@@ -34,13 +49,30 @@ impl Log {
         }
     }
 
+    /// Whether the map of a claim has not come to OUT, and never will.
+    fn never_comes(&self, claim: &Claim, failed: Option<Position>) -> io::Result<bool> {
+        Ok(match self.trace(claim)? {
+            (Standing::Overtaken(_), _) => failed == Some(claim.draft.claim),
+            (Standing::Withdrawn, state) => !self.may_show_an_edit_of(claim, &state)?,
+            _ => false,
+        })
+    }
+
+    /// A map that is edited before its install is recorded counts as lost. It may be what OUT shows, unless that is the old map.
+    fn may_show_an_edit_of(&self, claim: &Claim, state: &State) -> io::Result<bool> {
+        let Some(lost) = state.current.as_ref().filter(|it| it.draft.claim == claim.draft.claim) else {
+            return Ok(false);
+        };
+        let commit = self.record(lost.commit)?.map(|record| record.event);
+        let was_free = matches!(commit, Some(Event::Commit(plan)) if plan.replaced.is_empty());
+        let has_displaced = state.retained.iter().any(|(id, _)| *id == lost.displaces());
+        Ok((was_free || has_displaced) && files::has_map(&self.shown(state, Detail::Sizes)?))
+    }
+
     fn try_to_undo(&self, map: &Log, failed: Option<Position>) -> Result<(), OutputError> {
         let is_orphan = |version: &Version| {
             let Some(claim) = version.companion_of.as_ref().map(|it| it.claim()) else { return Ok(false) };
-            Ok(match map.trace(&claim).map_err(|cause| map.failed(cause))?.0 {
-                Standing::Overtaken(_) => failed == Some(claim.draft.claim),
-                standing => standing == Standing::Withdrawn,
-            })
+            map.never_comes(&claim, failed).map_err(|cause| map.failed(cause))
         };
         loop {
             let log = self.reread().map_err(|cause| self.failed(cause))?;
@@ -74,7 +106,7 @@ impl Log {
     /// The same for one who does not know its map. Whoever cannot read that one's log leaves it alone.
     pub(crate) fn without_orphan(self) -> Result<Log, OutputError> {
         let Some(own) = self.current().and_then(|it| it.companion_of.as_ref()) else { return Ok(self) };
-        let is_withdrawn = |map: &Log| matches!(map.trace(&own.claim()), Ok((Standing::Withdrawn, _)));
+        let is_withdrawn = |map: &Log| matches!(map.never_comes(&own.claim(), None), Ok(true));
         let Some(map) = own.log().filter(is_withdrawn) else { return Ok(self) };
         self.undo_orphans(&map, None)?;
         self.reread().map_err(|cause| self.failed(cause))

@@ -80,3 +80,24 @@ fn only_its_own_run_undoes_a_companion_whose_map_was_overtaken() {
         assert_eq!(site.answers(), [1]);
     }
 }
+
+#[test]
+fn a_companion_stays_if_its_map_is_edited_before_the_install_is_recorded() {
+    for (is_first, is_edited) in [(true, true), (false, true), (true, false), (false, false)] {
+        let [site, map] = ["sure.tif", "map.tif"].map(|name| Site::on_disk(name, Calls::All));
+        let before = Vec::from_iter((!is_first).then_some(1));
+        before.iter().for_each(|&answer| drop((site.publish(answer), map.publish(answer))));
+        let [companion, its_map] = &run(&site, &map, 2);
+        maps::publish(its_map, 2).unwrap();
+        let log = map.log();
+        std::fs::remove_file(log.layout.record(log.position().number).to_string()).unwrap();
+        if is_edited {
+            map.write(&map.out, "by hand", true);
+        } else {
+            std::fs::remove_file(map.out.to_string()).unwrap();
+        }
+        map.log().finish_install().unwrap();
+        companion.undo_without(its_map).unwrap();
+        assert_eq!(site.answers(), if is_edited { vec![2] } else { before });
+    }
+}

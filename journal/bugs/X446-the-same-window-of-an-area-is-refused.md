@@ -6,4 +6,8 @@
 
 **Cause.** Today's "Count an area of interest only within the window". `is_same_area` wants the same frame and count, which a windowed job and a whole one do not have, and `old_footprint` measures only rasters again.
 
-**Open.** No fix has been tried. We kept that change, since it ends a loss. `test_a_label_and_a_fetch_of_one_window_replace_each_other` is expected to fail.
+**Fix.** A commit notes the name and the version of the area's file. The same ground through the same file is no part of itself, so nothing is counted then. The name alone would not do, since the file may have been drawn anew. The version stays out of the map's provenance.
+
+**Tests.** `test_a_label_and_a_fetch_of_one_window_replace_each_other` and `test_an_area_that_has_shrunk_under_the_same_name_needs_the_flag`.
+
+**Open** for a copy of the file, polygons that are drawn for each call, a grid without a georeference, and an output from before this fix. `fetch` has no mask, so it cannot tell those from a smaller area, and refuses. `test_a_fetched_window_replaces_that_of_a_copy_of_its_area` is expected to fail.

@@ -6,4 +6,8 @@
 
 **Cause.** Today's "Write through a link whose target is not there yet" caused the false `done`. `Log::unread` now follows such a link, but `real_name` does not. So `mount_points` notes the mount of the link, which stays, and `claim_again` takes the folder for one that was emptied. X443 has the same cause. The failure is older, and also hits a link whose target was there at the submission: a link into a missing folder is `Unusable` and not `Unseen`, even for one who has a claim.
 
-**Fix.** That change was undone, which ends the false `done`. The failure is **open**, and no fix has been tried. `test_a_job_waits_for_the_share_behind_its_link` is expected to fail.
+**Fix.** That change was undone, which ends the false `done`. A link whose target is not there is now [refused at the submission](P409-a-link-to-nothing.md). If the target was there then, a cluster of one machine waits, since the mount points differ. One of several machines did not compare those if another saw its probe. But the probe of a broken link lies beside the link, and says nothing about the share. It now compares them in that case too.
+
+**Test.** `test_a_job_waits_for_the_share_behind_its_link`.
+
+**Cost.** A job also waits, and says why, if somebody removes a link's target on another file system while it runs.

@@ -15,28 +15,28 @@ pytestmark = pytest.mark.skipif(
 
 
 @pytest.mark.parametrize("name", ["map.tif", "2027/map.tif"])
-@pytest.mark.parametrize(
-    "is_a_link",
-    [pytest.param(True, marks=pytest.mark.known_bug("X441", certain=False)), pytest.param(False, id="control")],
-)
-def test_a_job_waits_for_the_share_behind_its_link(faults, up, tmp_path, is_a_link, name):
+@pytest.mark.parametrize(("is_a_link", "nodes"), [(True, 1), (True, 3), pytest.param(False, 1, id="control")])
+def test_a_job_waits_for_the_share_behind_its_link(faults, up, tmp_path, is_a_link, nodes, name):
     (point := tmp_path / "root/share").mkdir(parents=True)
     (share := tmp_path / "server").joinpath("2027").mkdir(parents=True)
     (link := point.with_name("latest.tif")).symlink_to(point / name)
-    cluster = up(1, "--allow-write", point.parent)
-    [node] = cluster.pids
-    cluster.kill(node)
+    if is_a_link:
+        jobs.succeed("label", LATER, "-o", share / name)
+    cluster = up(nodes, "--allow-write", point.parent)
+    cluster.kill(*(names := list(cluster.pids)))
     script = 'mount --bind "$1" "$2" && shift 2 && exec "$@"'
     with_the_share = "unshare", "--mount", "sh", "-c", script, "sh", share, point
-    subprocess.run([*with_the_share, *jobs.command("cluster", "start", cluster.folder, node)], check=True)
-    rig.until(lambda: cluster.having("up"), "the node to be back")
+    for node in names:
+        subprocess.run([*with_the_share, *jobs.command("cluster", "start", cluster.folder, node)], check=True)
+    rig.until(lambda: len(cluster.having("up")) == nodes, "the nodes to be back")
+    rig.until(lambda: all(node["up"] for node in cluster.ask("nodes")), "the leader to know that")
     faults.add("hang", "00000002.json")
     to = "-o", link if is_a_link else point / name, "--cluster", cluster.folder, "--detach"
     subprocess.run([*with_the_share, *jobs.command("label", LATER, *to)], check=True)
     [job] = [it["job"] for it in cluster.jobs()]
-    cluster.kill(node)
+    cluster.kill(*names)
     faults.mend()
-    cluster.start(node)
+    cluster.start(*names)
 
     def outcome():
         status = cluster.status(job)

@@ -17,11 +17,10 @@ def test_a_link_that_was_pointed_elsewhere_shows_that_maps_class_names(disk, nig
     assert nights_shown(link, nights) == ["night1"] and nights_shown(disk.path / "2026.tif", nights) == ["night0"]
 
 
-@pytest.mark.known_bug("P409")
-@pytest.mark.parametrize("ending", ["tif", "vrt", "zarr", "npy"])
-def test_the_target_of_a_link_need_not_be_there_yet(disk, nights, ending):
-    (link := disk.path / f"latest.{ending}").symlink_to(f"2027/map.{ending}")
-    assert disk.run(*nights[0].command, "-o", link).returncode == 2 and link.is_symlink()
-    (disk.path / "2027").mkdir()
-    disk.publish(link.name, nights[0])
-    assert link.is_symlink() and set(nights_shown(link.resolve(), nights)) == {"night0"}
+@pytest.mark.parametrize("folder", [".", "2027"])
+@pytest.mark.parametrize("ending", ["tif", "vrt", "zarr", "npy", "png"])
+def test_a_link_whose_target_is_not_there_is_refused_before_any_work(disk, nights, ending, folder):
+    (link := disk.path / f"latest.{ending}").symlink_to(f"{folder}/map.{ending}")
+    refused = disk.run(*nights[0].plain, "-o", link, "--overwrite")
+    assert refused.returncode == 2 and "a link whose target is not there" in refused.stderr
+    assert link.is_symlink() and list(disk.path.iterdir()) == [link]

@@ -6,7 +6,7 @@ import jobs
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
-WAYS = [pytest.param(True, marks=pytest.mark.known_bug("P409", certain=False)), pytest.param(False, id="control")]
+WAYS = [True, pytest.param(False, id="control")]
 
 
 @pytest.mark.parametrize("is_a_link", WAYS)

@@ -114,6 +114,10 @@ impl Log {
             let fix = "name a file in a folder that exists and that you may write to";
             let folder = access::to_write(path).and_then(|_| path.with_file_name(".").metadata());
             folder.map_err(|why| log.unusable(format_args!("{why}; {fix}")))?;
+            // Only now, so that this tells nothing about a name outside the roots. Any other link has been followed.
+            if access::look_at_name(path).map_err(|why| log.unusable(why))?.is_some_and(|it| it.is_symlink()) {
+                return Err(log.unusable("it is a link whose target is not there; name the target, or mount its share"));
+            }
         } else {
             access::url_to_write(&log.place().to_string()).map_err(|why| log.unusable(why))?;
         }

@@ -260,7 +260,7 @@ impl Attempt<'_> {
                 .call::<()>(Call::TakeOverOldJob(order.clone().into(), self.status.job, Predecessors::of(&self.status)))
                 .await?;
         }
-        let mount_points = if is_shared { Vec::new() } else { reservation.mount_points.clone() };
+        let mount_points = reservation.mount_points.clone();
         child.call(Call::ClaimAgain { order: order.clone().into(), is_shared, mount_points }).await
     }
 

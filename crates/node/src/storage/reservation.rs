@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use seamline_io::OutputError;
+use seamline_io::{OutputError, access};
 use seamline_job::{
     About, Claims, Destination, Positions, Rights, Task, Writer, is_raster, is_url, may_have_a_recorded_owner,
     real_name,
@@ -127,7 +127,9 @@ impl Order {
 
     /// The job has seen nothing of a log that was begun after its submission, but what it has written there itself.
     pub(super) fn claim_again(&self, is_shared: bool, earlier_mount_points: &[PathBuf]) -> Result<Reservation, Fault> {
-        if !earlier_mount_points.is_empty() && mount_points(&self.to) != earlier_mount_points {
+        // The probe of a broken link lies beside the link, and says nothing about the storage of its target.
+        let is_witnessed = is_shared && !has_broken_link(&self.to)?;
+        if !is_witnessed && !earlier_mount_points.is_empty() && mount_points(&self.to) != earlier_mount_points {
             return Err(Fault::Unseen);
         }
         let mut seen = self.to.positions()?;
@@ -138,6 +140,18 @@ impl Order {
         }
         Ok(self.claim(&seen, is_shared)?)
     }
+}
+
+/// It looks only into folders under the roots.
+fn has_broken_link(to: &Destination) -> Result<bool, OutputError> {
+    let is_broken = |path: &Path| {
+        Ok(access::real(&path.with_file_name("."))?.is_some()
+            && access::look_at_name(path)?.is_some_and(|it| it.is_symlink())
+            && access::real(path)?.is_none())
+    };
+    to.paths().filter(|path| !is_url(path)).try_fold(false, |any, path| {
+        Ok(any || is_broken(path).map_err(|cause| OutputError::Failed { path: path.display().to_string(), cause })?)
+    })
 }
 
 fn last_author(path: &Path) -> Result<Option<Author>, OutputError> {

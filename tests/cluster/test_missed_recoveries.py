@@ -22,9 +22,7 @@ def has(cluster, name, user):
     return cluster.has_written(name, f'"{user}"'.encode())
 
 
-@pytest.mark.parametrize(
-    "back", [pytest.param(["n4"], marks=pytest.mark.known_bug("X461", certain=False))], ids=["stale"]
-)
+@pytest.mark.parametrize("back", [["n4"]], ids=["stale"])
 def test_a_machine_of_a_missed_recovery_lifts_no_suspension(up, back):
     cluster = up(5)
     cluster.voters()
@@ -55,3 +53,40 @@ def test_a_machine_of_a_missed_recovery_lifts_no_suspension(up, back):
     cluster.start(*back)
     rig.until(lambda: not back or "ada" in rig.succeed("user", "list", "--cluster", cluster.folder), "the import")
     assert not wait(lambda: call(cluster, "n5", "GET", "users", token=eve)[0] == 200, 6), "the revoked token works"
+
+
+def await_notes(cluster, *names):
+    """Waits until these nodes have noted that they serve, and with whom."""
+    served = f"etcd/{etcd(cluster, names[0])['identity']}/served"
+    notes = [cluster.disk(name) / note for name in names for note in (served, "etcd/nodes")]
+    rig.until(lambda: all(note.exists() for note in notes), "the nodes' notes")
+
+
+def test_a_suspension_outlasts_the_recovery_that_a_machine_of_another_branch_sets_off(up):
+    cluster = up(3)
+    cluster.voters()
+    eve = users.add(cluster, "eve")
+    rig.until(lambda: has(cluster, "n3", "eve"), "n3's copy")
+    await_notes(cluster, "n1", "n2", "n3")
+    cluster.kill(*cluster.pids)
+
+    # Half of the logs take part in each, so neither is doubted. The second makes n1's identity the greater.
+    cluster.start("n1", "n2")
+    assert recover(cluster)["suspended_users"] == []
+    await_notes(cluster, "n1", "n2")
+    cluster.kill("n1", "n2")
+    cluster.wipe("n2")
+    cluster.start("n1", "n2")
+    assert recover(cluster).get("suspended_users", []) == []
+    await_notes(cluster, "n1", "n2")
+    assert etcd(cluster, "n1")["recoveries"] == 2
+    cluster.kill("n1", "n2")
+
+    cluster.start("n3")
+    assert recover(cluster)["suspended_users"] == ["eve"]
+    cluster.start("n1")
+    rig.until(lambda: etcd(cluster, "n3").get("recoveries") == 3, "the nodes to recover by themselves")
+    finish(cluster, "n3", "later")
+    assert call(cluster, "n3", "GET", "session", token=eve)[0] == 503
+    cluster.ask("user", "confirm")
+    rig.until(lambda: call(cluster, "n3", "GET", "session", token=eve)[0] == 200, "her token to work")

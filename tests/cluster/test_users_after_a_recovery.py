@@ -68,7 +68,7 @@ def test_a_revocation_outlasts_an_earlier_token_from_a_branch_with_more_recoveri
     assert refusal.returncode and "add the name and then revoke it" in refusal.stderr
 
 
-def test_a_token_that_a_stale_machine_brings_later_waits_until_no_revocation_can_be_missing(up):
+def test_a_token_that_a_stale_machine_brings_later_waits_for_the_operator(up):
     def lose(name, voters_left):
         cluster.kill(name)
         rig.until(lambda: len(etcd(cluster, "n1").get("voters", ())) == voters_left, "its vote to go")
@@ -91,7 +91,9 @@ def test_a_token_that_a_stale_machine_brings_later_waits_until_no_revocation_can
     rig.until(lambda: "eve" in [it["name"] for it in cluster.ask("user", "list", at="n5")], "the import")
     assert statuses() == [200, 503, 503]
     cluster.start("n1", "n2")
-    assert rig.until(lambda: 503 not in (now := statuses()) and now, "the imports") == [200, 200, 401]
+    assert rig.until(lambda: (now := statuses())[2] != 503 and now, "the imports") == [200, 503, 401]
+    cluster.ask("user", "confirm")
+    assert rig.until(lambda: 503 not in (now := statuses()) and now, "the confirmation") == [200, 200, 401]
 
 
 def test_no_token_is_suspended_if_half_of_the_voters_have_their_logs(up):

@@ -51,7 +51,7 @@ pub enum Obstacle {
 pub struct Converter {
     /// The leader's key has a value that this release cannot read.
     pub found_other_format: Notify,
-    pub sealer: Sealer,
+    sealer: Sealer,
     obstacle: Mutex<Option<Obstacle>>,
 }
 

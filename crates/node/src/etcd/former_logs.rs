@@ -12,13 +12,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use seamline_protocol::voters::Log;
-use seamline_protocol::{ClusterIdentity, EtcdHealth, LEADER_KEY, Records};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, Records};
 use tokio::task::spawn_blocking;
 
 use super::folder::is_set_aside;
 use super::wal::Wal;
 use super::{Etcd, salvage};
-use crate::trust::note_salvaged_log;
 
 /// For how long a member's old data is tried again, since a port or the disk may be taken for a moment.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -96,12 +95,7 @@ pub async fn read(etcd: &Etcd, home: &Path) -> io::Result<Option<FormerLog>> {
         let _ = spawn_blocking(move || std::fs::remove_dir_all(home)).await;
         return Ok(None);
     };
-    let mut records = Records::of_etcd(&values);
-    // Only the leader's key tells their epoch.
-    if let Some(log) = log_in(data).await.filter(|_| values.iter().any(|(key, _)| key == LEADER_KEY)) {
-        note_salvaged_log(&etcd.converter.sealer, &mut records, log);
-    }
-    Ok(Some(FormerLog { home, records }))
+    Ok(Some(FormerLog { home, records: Records::of_etcd(&values) }))
 }
 
 /// The entries of term 1 only name the first members.

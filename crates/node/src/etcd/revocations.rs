@@ -50,6 +50,12 @@ pub fn note_quorum(peers: &Peers) {
 /// sound. Then only the presence of all core nodes rules it out, each on a disk that has been part of the cluster.
 pub fn may_be_lost(peers: &Peers, survivors: &[Greeting], has_sound_logs: bool) -> bool {
     let survivor = |address: &str| survivors.iter().find(|it| it.address == address);
+    let identity = peers.identity().unwrap_or_default();
+    // Such a node may come from another branch, where its tokens were suspended. This one's logs cannot tell.
+    let is_stranger = |it: &Greeting| it.core_nodes > 0 && !it.has_served && !identity.has_survivor(&it.address);
+    if identity.recoveries > 0 && survivors.iter().any(is_stranger) {
+        return true;
+    }
     if !has_sound_logs {
         let has_disk = |it: &Greeting| it.core_nodes > 0;
         let most_known = survivors.iter().map(|it| it.core_nodes).fold(1, usize::max);
@@ -61,8 +67,7 @@ pub fn may_be_lost(peers: &Peers, survivors: &[Greeting], has_sound_logs: bool) 
         directory.voters().filter(|voter| survivor(&voter.address).is_some_and(|it| !it.has_lost(voter))).count();
     // The logs of a recovery that was cut short may lack what one of its survivors had.
     let is_gone = |address: &Address| survivor(address).is_none_or(|it| it.core_nodes == 0);
-    let was_cut_short =
-        !survivors.iter().any(|it| it.has_served) && peers.identity().unwrap_or_default().survivors.iter().any(is_gone);
+    let was_cut_short = !survivors.iter().any(|it| it.has_served) && identity.survivors.iter().any(is_gone);
     (was_cut_short || logs == 0 || 2 * logs < directory.voters().count())
         && !survivors.iter().any(|it| it.has_all_revocations)
 }

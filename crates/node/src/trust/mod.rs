@@ -17,7 +17,7 @@ mod users;
 
 pub use credentials::Credentials;
 pub(crate) use credentials::Sealer;
-pub(crate) use registry::{Grant, Registry, TOKEN_WAIT, note_salvaged_log};
+pub(crate) use registry::{Grant, Registry, TOKEN_WAIT};
 pub use tls::{Identity, foreign_config};
 pub use token::Token;
 pub(crate) use users::TokenHash;

@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use seamline_protocol::voters::{Log, MemberId, Voters};
+use seamline_protocol::voters::{MemberId, Voters};
 use seamline_protocol::{Claim, ClusterIdentity, Epoch, Priority};
 use serde::{Deserialize, Serialize};
 
@@ -122,7 +122,7 @@ pub(super) enum Row {
         confirmed: Era,
         tokens: BTreeSet<String>,
     },
-    /// It is imported together with the rows in that log.
+    /// A log that was imported. It is no longer written, and shows nothing: the log may have gone on in another branch.
     Salvaged {
         era: Era,
         log: VotersLog,
@@ -132,12 +132,6 @@ pub(super) enum Row {
 /// Where a member's log of etcd ends, the voters as of there, and whose it is.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct VotersLog((u64, u64), Vec<Voters>, MemberId);
-
-impl From<Log> for VotersLog {
-    fn from(Log { member, position, voters, pending, .. }: Log) -> VotersLog {
-        VotersLog((position.last_term, position.last_index), [voters].into_iter().chain(pending).collect(), member)
-    }
-}
 
 /// A cluster's identity in short: the number of its recoveries, and half of its nonce unless that number is 0.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -165,7 +159,6 @@ pub(super) struct Table {
     revocations: BTreeMap<String, BTreeSet<Moment>>,
     ancestors: BTreeMap<Era, BTreeSet<Era>>,
     confirmed: BTreeMap<Era, BTreeSet<String>>,
-    logs: BTreeMap<Era, BTreeSet<VotersLog>>,
 }
 
 impl FromIterator<Row> for Table {
@@ -184,7 +177,7 @@ impl FromIterator<Row> for Table {
                 Row::RevokedAt(hash, at) => revoked.push((hash, at)),
                 Row::Descent { era, ancestors } => table.ancestors.entry(era).or_default().extend(ancestors),
                 Row::Confirmed { confirmed, tokens } => table.confirmed.entry(confirmed).or_default().extend(tokens),
-                Row::Salvaged { era, log } => _ = table.logs.entry(era).or_default().insert(log),
+                Row::Salvaged { .. } => {}
             }
         }
         for (hash, at) in revoked {
@@ -277,24 +270,12 @@ impl Table {
         self.users.values().filter(|user| user.name == name).count()
     }
 
-    /// Whether half of an era's last voters have had their logs imported, so that no revocation of its can be missing.
-    fn is_whole(&self, era: Era) -> bool {
-        let logs = || self.logs.get(&era).into_iter().flatten();
-        let has_half = |voters: &Voters| {
-            2 * voters.iter().filter(|&&voter| logs().any(|log| log.2 == voter)).count() >= voters.len().max(1)
-        };
-        logs().max().is_some_and(|newest| newest.1.iter().all(has_half))
-    }
-
     /// Whether a token waits for an operator, since a recovery may have lost its revocation.
     pub fn is_suspended(&self, hash: &TokenHash, cluster: &ClusterIdentity) -> bool {
         let doubted = Era::from(cluster.doubted_epoch());
         let Some(&(Moment(era, _), _)) = self.given.get(hash) else { return false };
         let is_confirmed = self.confirmed.get(&doubted).is_some_and(|tokens| tokens.contains(hash.short()));
-        let was_whole =
-            |number| cluster.ancestors.iter().any(|&it| it.recoveries == number && self.is_whole(it.into()));
-        let lacks_nothing = || self.is_whole(era) && (era.0 + 1..doubted.0).all(was_whole);
-        !(self.descends(era, doubted) || is_confirmed || self.users[hash].revoked || lacks_nothing())
+        !(self.descends(era, doubted) || is_confirmed || self.users[hash].revoked)
     }
 
     /// The names of those who have such a token.
@@ -443,7 +424,7 @@ mod tests {
     }
 
     #[test]
-    fn a_token_that_comes_after_the_confirmation_waits_until_half_of_the_last_voters_are_back() {
+    fn a_token_that_comes_after_the_confirmation_waits_for_another_whatever_logs_are_back() {
         let log = |member, end, voters: &[MemberId]| {
             let log = VotersLog((1, end), vec![voters.iter().copied().collect()], member);
             [Row::Salvaged { era: Era::default(), log }]
@@ -453,8 +434,8 @@ mod tests {
             late(Side::default().doubted(5)).with(&log(5, 10, &[1, 2, 3, 4, 5])).with(&log(4, 20, &[1, 2, 3, 4]));
         let one = stale.with(&log(3, 30, &[1, 2, 3]));
         let two = one.with(&log(2, 31, &[1, 2, 3]));
-        assert_eq!([&stale, &one, &two, &one.confirm()].map(|it| it.suspends("eve")), [true, true, false, false]);
-        assert!(two.doubted(6).suspends("eve"), "she may have been revoked after the first recovery");
+        assert_eq!([&stale, &one, &two, &one.confirm()].map(|it| it.suspends("eve")), [true, true, true, false]);
+        assert!(two.confirm().doubted(6).suspends("eve"), "she may have been revoked after the first recovery");
     }
 
     /// S42.

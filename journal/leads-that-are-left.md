@@ -51,4 +51,3 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - An undo copies the old confidence, so a full quota may keep a cancelled job from ending.
 - `user list` cannot show that a recovery has lost a new token's replacement of a leaked one.
 - The rule for wild values cut a small island's recall from 0.85 to 0.77.
-- By reading, the recovery that O404's fix makes inherits the other side's `doubted_recovery`, and so may drop a suspension.

@@ -22,3 +22,5 @@ A file's inode or time of birth would show a restore by `cp`, but not one from a
 **Test.** `test_a_majority_that_has_gone_back_while_the_other_voter_was_down_undoes_no_commit` is expected to fail. With a store, `test_a_majority_on_old_disks_is_halted_though_no_node_knows_better` passes.
 
 **A later review,** by a fixer of recoveries, upholds the argument. It found one thing that a living node knew and did not use. Once etcd had been halted for going backwards, the recovery still took half of the voters' logs for proof that no revocation was lost. It [no longer does](O401-empty-nodes-vouched-for-revocations.md).
+
+**A third review,** by another fixer of recoveries, read the argument against `Duties::cold_start`, `Duties::lead` and the node's folder, and upholds it. The newer notes (`served`, `nodes`, and an identity's ancestors) are in the folder that is restored, so they go back with the logs and tell nothing.

@@ -14,6 +14,6 @@
 
 **Test.** `test_one_machine_from_an_abandoned_recovery_halts_no_cluster`.
 
-**Cost.** A pause of about 15 s. Tokens are suspended if the other side may have lost a revocation.
+**Cost.** A pause of about 15 s. Without a store the tokens are [suspended](X461-a-missed-recovery-lifts-a-suspension.md).
 
-**Partly open.** That test often fails, by [X463](X463-a-returning-machine-halts-a-restart.md).
+**Partly open.** [X463](X463-a-returning-machine-halts-a-restart.md) says why the pause stays after a restart.

@@ -12,4 +12,4 @@
 
 **Cost.** None. Survivors that may be behind still wait for `--skip-unreadable`, or for a start without the flag.
 
-**Partly open.** The finder's own test still fails, and is expected to, in `tests/cluster/test_adding_a_store_without_a_voter.py`. Our guess, unconfirmed, is that its nodes die before they have recorded that they have served.
+**A second fix.** The finder's own test, in `tests/cluster/test_adding_a_store_without_a_voter.py`, still failed. A node looked only once a second whether it had served, so a new cluster could confirm a job and die before any had noted that. A node without a store now notes it when it helps to create the cluster, and every node looks twenty times as often while it follows no leader.

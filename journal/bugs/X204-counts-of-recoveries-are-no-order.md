@@ -31,3 +31,5 @@
 **Tests.** `test_a_revocation_outlasts_an_earlier_token_from_a_branch_with_more_recoveries`, and those in `trust/users.rs`.
 
 **Cost.** Up to nine epochs in the identity, and new kinds of rows. A clock that is far ahead on a missing machine can end a later token.
+
+**A later review,** by another fixer of recoveries, read what is left against `Table::from_iter`. Case 3 has no fix: `Row::Given` and `Row::Revoked` have neither an era nor a time, so to end the other token would end every token that an earlier release gave in place of a revoked one. Case 2 is a choice, and not an impossibility. Both rows have a time, but only clocks order them, and a wrong one would bring a user back. As it is, the cost is a new token.

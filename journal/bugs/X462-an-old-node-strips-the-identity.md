@@ -6,6 +6,10 @@
 
 **Cause.** The old node adopts the new identity from a greeting, and saves it without the fields that it does not know: `doubted_recovery`, `ancestors`, `store_id` and `restored_epochs`. `Peers::meet` (`crates/node/src/etcd/peers.rs`) takes equal nonces for `Meeting::Same`, and never mends that. But `Peers::greet`, `duties::join` and `find_survivors` compare whole identities, so each side drops the other's answers. By reading, one recovery with a store is enough too, and a recovery ordered on that node would leave the others out.
 
-It is older than today's fixes. They widen it, since `ancestors` now differs after any second recovery. An older node should be shown no later identity, or `meet` should take the fuller of two with one nonce.
+It is older than today's fixes. They widen it, since `ancestors` now differs after any second recovery.
 
-**Open.** No fix has been tried. The finder's test needs the program of 34e2d569, so the suite has none yet.
+**Fix.** Of two identities with one nonce, `Peers::meet` takes and saves the fuller. The protocol only replaces its copy, since the epoch and the links stay the same. To show an older node no later identity would not have mended the disks that have one already.
+
+**Test.** `test_a_node_that_saved_a_recovery_under_an_earlier_release_takes_part_after_its_upgrade`. It has today's node save the stripped identity from a greeting. The finder's own test needs the program of 34e2d569, and was not run again.
+
+**Cost.** None.

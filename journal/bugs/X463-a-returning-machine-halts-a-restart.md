@@ -4,10 +4,15 @@
 
 **How it shows.** Hang; promises 50, 210, 225, and `+needless-operators`. As in O404, one side is recovered and fails, and then the other is recovered and works. After a power cut, all its voters come back on their disks, and so does one machine of the abandoned side. All take that machine's dead identity, and say "etcd has no quorum ... run `seamline cluster recover`". If the same machine returns while the cluster runs, the cluster recovers by itself.
 
-**Cause.** The fix of O404 does not reach this case. `Peers::adopt` (`crates/node/src/etcd/peers.rs`) sets `displaced` only if this process has heard a leader in the last 30 s, and keeps it only in memory. The `served` mark on the disk could stand in for that.
+**Cause.** The fix of O404 does not reach this case. `Peers::adopt` (`crates/node/src/etcd/peers.rs`) sets `displaced` only if this process has heard a leader in the last 30 s, and keeps it only in memory.
 
-In one run, a running side of a single node halted in the same way, when the machine returned right after its recovery.
+**The part that is fixed.** A running side halted too if the machine returned within seconds of its recovery, so O404's test failed in 8 of 20 runs. `recover_if_displaced` counts only voters that have noted the cluster's nodes, and a node looked for that just once a second. It now looks twenty times as often while it follows no leader. That cause is by reading. `test_one_machine_from_an_abandoned_recovery_halts_no_cluster` must pass again.
 
-**Open.** No fix has been tried. `test_the_machine_returns_after_a_power_cut` is expected to fail.
+**Open after a restart, since no safe fix is known.** The finder proposed to let the `served` mark stand in for a leader that was heard. But an abandoned side has that mark too. Take two histories, in which n3's side has the greater identity:
 
-O404's own test, `test_one_machine_from_an_abandoned_recovery_halts_no_cluster`, failed in 8 of 20 runs beside other load. In the log that we read, the machine returned under 2 s after the recovery, and nobody recovered again. So it is marked as showing this bug, and the fix of O404 has no test that must pass.
+1. n3 to n5 are recovered and fail. n1 and n2 are recovered, and the power is cut.
+2. n1 and n2 are recovered and fail. n3 to n5 are recovered, n3 dies, the other two confirm a job, and the power is cut.
+
+Then n1 to n3 start. Their disks differ only in times of day. In the first history they should recover. In the second that would deny a confirmed job, though no operator has given up n4 and n5, which may just be slower to boot. So they wait, and name the machines and the command. To keep the lesser identity would deny the job as well. A fix needs the order of the two recoveries, which an identity does not record, and which only clocks could give.
+
+`test_the_machine_returns_after_a_power_cut` is the first history, and is expected to fail. `test_the_side_that_was_abandoned_does_not_recover_the_other_after_a_power_cut` is the second, and must pass. The proposal was rejected by this argument, and was not built.

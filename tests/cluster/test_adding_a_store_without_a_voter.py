@@ -1,13 +1,10 @@
 """A recovery must not wait for the backup of a store that the cluster has never had."""
 
-import pytest
-
 import jobs
 from test_faults_of_the_store import STORE
 from vouching import Plain, all_serve, finish
 
 
-@pytest.mark.known_bug("O406", certain=False)
 def test_a_voter_is_lost_in_the_restart_that_adds_a_store(bucket, folders):
     cluster, three = folders(Plain).plan(4), ["n1", "n2", "n3"]
     cluster.create("n1")

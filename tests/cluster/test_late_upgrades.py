@@ -13,7 +13,7 @@ import pytest
 import corpus
 import rig
 from test_stored_clusters import unpack  # noqa: F401
-from vouching import address, all_serve, etcd
+from vouching import address, all_serve, etcd, finish
 
 
 def stored_leadership(cluster):
@@ -109,3 +109,36 @@ def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up):
     successor = identity | {"recoveries": 1, "nonce": 1}
     assert post("bootstrap", {"identity": successor, "directory": nobody, "skips_unreadable": False}) == 422
     assert etcd(cluster, "n1")["identity"] == before
+
+
+def test_a_node_that_saved_a_recovery_under_an_earlier_release_takes_part_after_its_upgrade(up):
+    cluster = up(3)
+    cluster.voters()
+    job = finish(cluster, "n1", "before")
+    cluster.kill("n3")
+    for _ in range(2):
+        cluster.kill("n1", "n2")
+        cluster.start("n1")
+        assert cluster.recover()["recovered"]
+        cluster.start("n2")
+        rig.until(lambda: etcd(cluster, "n2").get("is_voter"), "n2's vote")
+    cluster.kill("n1", "n2")
+
+    # n3 is made to save what an earlier release would have kept of a greeting.
+    whole = json.loads((cluster.disk("n1") / "identity").read_text().split("\n", 1)[1])
+    stripped = {key: whole[key] for key in ("origin", "recoveries", "nonce", "survivors", "witness")}
+    greeting = dict(address=address(cluster, "n1"), machine="n1", life=1, identity=stripped, callers=0, member="Absent")
+    greeting |= dict(directory={"index": 0, "members": []}, is_damaged=False, is_able=False, is_leaving=False)
+    (cluster.disk("n3") / "identity").unlink()
+    cluster.start("n3")
+    rig.until(lambda: etcd(cluster, "n3"), "n3")
+    name, (authority, own) = json.loads((cluster.folder / "cluster.json").read_text())["id"], cluster.identity()
+    (tls := ssl.create_default_context(cafile=authority)).load_cert_chain(own)
+    with contextlib.closing(http.client.HTTPSConnection(address(cluster, "n3"), context=tls)) as peer:
+        peer.request("POST", f"/v1/peer/{name}/greet", json.dumps(greeting), {"Content-Type": "application/json"})
+        assert json.load(peer.getresponse())["identity"]["ancestors"] == [] != whole["ancestors"]
+
+    cluster.start("n1", "n2")
+    rig.until(lambda: etcd(cluster, "n3").get("is_voter"), "n3's vote")
+    all_serve(cluster, job, finish(cluster, "n3", "after"))
+    assert (cluster.disk("n3") / "identity").read_text() == (cluster.disk("n1") / "identity").read_text()

@@ -3,8 +3,6 @@
 import os
 import signal
 
-import pytest
-
 import rig
 import users
 from test_cold_start import archived_job, cut_the_power_between_commits, etcd_that_n3_waits_for
@@ -66,7 +64,6 @@ def test_a_power_cut_just_after_a_voters_removal_needs_no_operator(bucket, up):
     all_serve(cluster, job, names=VOTERS)
 
 
-@pytest.mark.known_bug("X463", certain=False)
 def test_one_machine_from_an_abandoned_recovery_halts_no_cluster(up):
     cluster = up(4)
     cluster.voters()
@@ -86,5 +83,8 @@ def test_one_machine_from_an_abandoned_recovery_halts_no_cluster(up):
     rig.until(lambda: session(cluster, "n2", bob) == 200, "that side to work")
     cluster.start("n3")
     answers = lambda: {session(cluster, name, token) for name in VOTERS for token in (ada, bob)}
+    listed = lambda: str(call(cluster, "n3", "GET", "users")[1])
+    rig.until(lambda: "'ada'" in (now := listed()) and "'bob'" in now, "the nodes to recover by themselves")
+    cluster.ask("user", "confirm")
     rig.until(lambda: answers() == {200}, "the users of both sides")
     finish(cluster, "n3", "later")

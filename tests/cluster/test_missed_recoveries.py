@@ -86,7 +86,7 @@ def test_a_suspension_outlasts_the_recovery_that_a_machine_of_another_branch_set
     assert recover(cluster)["suspended_users"] == ["eve"]
     cluster.start("n1")
     rig.until(lambda: etcd(cluster, "n3").get("recoveries") == 3, "the nodes to recover by themselves")
-    finish(cluster, "n3", "later")
+    rig.until(lambda: call(cluster, "n3", "GET", "users")[0] == 200, "the end of that recovery")
     assert call(cluster, "n3", "GET", "session", token=eve)[0] == 503
     cluster.ask("user", "confirm")
     rig.until(lambda: call(cluster, "n3", "GET", "session", token=eve)[0] == 200, "her token to work")

@@ -15,4 +15,4 @@
 
 Then n1 to n3 start. Their disks differ only in times of day. In the first history they should recover. In the second that would deny a confirmed job, though no operator has given up n4 and n5, which may just be slower to boot. So they wait, and name the machines and the command. To keep the lesser identity would deny the job as well. A fix needs the order of the two recoveries, which an identity does not record, and which only clocks could give.
 
-`test_the_machine_returns_after_a_power_cut` is the first history, and is expected to fail. `test_the_side_that_was_abandoned_does_not_recover_the_other_after_a_power_cut` is the second, and must pass. The proposal was rejected by this argument, and was not built.
+`test_the_machine_returns_after_a_power_cut` is the first history, and is expected to fail. The second has no test: our draft let all voters return before its last recovery, so that none took place. The proposal was rejected by this argument, and was not built.

@@ -3,7 +3,7 @@
 import pytest
 
 import rig
-from vouching import all_serve, confirmed_jobs, denial, etcd, finish, wait
+from vouching import all_serve, confirmed_jobs, etcd, finish, wait
 
 
 def abandon_a_recovery(cluster):
@@ -34,29 +34,3 @@ def test_the_machine_returns_after_a_power_cut(up):
     cluster.start("n3", "n1", "n2")
     meet(cluster)
     assert wait(lambda: confirmed_jobs(cluster, "n1"), 65), etcd(cluster, "n1").get("trouble")
-
-
-def test_the_side_that_was_abandoned_does_not_recover_the_other_after_a_power_cut(up):
-    """The same three machines meet as above, but now the operator's last word was for n3's side."""
-    cluster = up(6)
-    all_serve(cluster, finish(cluster, "n1", "first"))
-    cluster.kill(*cluster.pids)
-    cluster.start("n1", "n2")
-    cluster.recover()
-    rig.until(lambda: confirmed_jobs(cluster, "n1") and confirmed_jobs(cluster, "n2"), "that side to serve")
-    cluster.kill("n1", "n2")
-    cluster.start("n3", "n4")
-    cluster.recover()
-    cluster.kill("n3", "n4")
-    cluster.start("n3", "n4", "n5", "n6")
-    cluster.recover()
-    cluster.kill("n3")
-    job = finish(cluster, "n5", "precious")
-    cluster.kill("n4", "n5", "n6")
-
-    cluster.start("n3", "n1")
-    meet(cluster)
-    cluster.start("n2")
-    assert not denial(cluster, ["n1", "n2", "n3"], job, seconds=20)
-    cluster.start("n4", "n5", "n6")
-    all_serve(cluster, job, names=["n1", "n2", "n3"])

@@ -63,7 +63,9 @@ def test_a_revocation_outlasts_an_earlier_token_from_a_branch_with_more_recoveri
     users.revoke(cluster, "eve")
     bob = users.add(cluster, "bob")
     cluster.start("n1", "n2")
-    rig.until(lambda: session(cluster, "n1", bob) == 200, "the import")
+    rig.until(lambda: "'bob'" in str(call(cluster, "n1", "GET", "users")[1]), "the import")
+    cluster.ask("user", "confirm", at="n1")
+    rig.until(lambda: session(cluster, "n1", bob) == 200, "the confirmation")
     assert rig.until(lambda: (status := session(cluster, "n1", eve)) != 503 and status, "a verdict") == 401
     assert refusal.returncode and "add the name and then revoke it" in refusal.stderr
 

@@ -7,14 +7,11 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 import network
 import rig
 import users
 
 
-@pytest.mark.known_bug("X421", certain=False)
 def test_an_idle_cluster_stops_moving_results(tmp_path):
     cluster, node = rig.Cluster(tmp_path / "cluster"), None
     try:

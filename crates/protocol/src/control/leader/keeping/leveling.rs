@@ -2,6 +2,9 @@
 //!
 //! A move is only an order to make one more copy. That leaves a spare one, which [goes](super::results) as any other
 //! does. So nothing has to be remembered of a move, and no fault in its midst can cost a copy.
+//!
+//! The leader knows only the mean length of a run's results. A longer one can make its target the fullest holder, which
+//! then drops it. So no result is moved to a node that has dropped it before.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,12 +35,13 @@ impl Leveler {
     }
 
     /// Orders some moves among the jobs that need no repair, if it is time.
-    pub fn run(&mut self, cx: &mut Context, nodes: &Nodes, jobs: &Jobs, is_settled: impl Fn(JobId) -> bool) {
+    pub fn run(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &Jobs, is_settled: impl Fn(JobId) -> bool) {
         let pause = cx.config.failure_timeout;
         if cx.since(self.last_pass) < if cx.since(self.last_spares) < pause / 2 { 8 * pause } else { pause } {
             return;
         }
         self.last_pass = cx.now;
+        nodes.up.values_mut().for_each(|peer| peer.dropped.retain(|run, _| jobs.get(run.job).is_some()));
         let fit = nodes.core().filter(|(_, peer)| peer.is_fit());
         let mut rooms: BTreeMap<Place, Room> = fit.map(|(place, peer)| (place, peer.room_without_surplus())).collect();
         if !is_uneven(&rooms) {
@@ -75,6 +79,8 @@ fn level(cx: &mut Context, nodes: &Nodes, rooms: &mut BTreeMap<Place, Room>, run
         let from = rooms[&source];
         let targets =
             rooms.iter().filter(|&(&place, &to)| disks.is_willing(place, &others) && from.should_pass_on(bytes, to));
+        let has_dropped = |place| nodes.up[place].dropped.get(&run).is_some_and(|shards| shards.contains(shard));
+        let targets = targets.filter(|&(place, _)| !has_dropped(place));
         if let Some((&target, &to)) = targets.min_by_key(|(_, room)| room.crowding()) {
             orders.add(shard, source, target);
             rooms.extend([(source, from.without(bytes)), (target, to.with(bytes))]);

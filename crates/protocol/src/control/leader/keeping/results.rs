@@ -139,7 +139,9 @@ pub fn repair(cx: &mut Context, nodes: &mut Nodes, disks: &mut Disks, jobs: &mut
     // A node that has yet to confirm an earlier order may have dropped a copy that this one counts on.
     if nodes.up.values().all(|peer| !peer.surplus.contains_key(&run)) {
         for (place, shards) in surplus {
-            nodes.up.entry(place).and_modify(|peer| _ = peer.surplus.insert(run, shards));
+            let Some(peer) = nodes.up.get_mut(&place) else { continue };
+            shards.iter().for_each(|shard| peer.dropped.entry(run).or_default().insert(shard));
+            peer.surplus.insert(run, shards);
         }
     }
     if jobs[id].draft.is_at_rest()

@@ -35,6 +35,8 @@ pub struct NodeConfig {
     pub data: PathBuf,
     /// How many machines hold each shard. Every node of a cluster must name the same number.
     pub replicas: u32,
+    /// The number rises with that of the core machines, up to this one.
+    pub replicas_when_grown: u32,
     /// Threads for the solver.
     pub threads: usize,
     /// How far they give way to the threads that keep the node in its cluster, and to etcd.

@@ -223,7 +223,12 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         role: config.role,
     };
     let usual = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
-    Config { store: config.store.clone(), staying_machines_min: crate::config::VOTERS_LEFT_MIN, ..usual }
+    Config {
+        store: config.store.clone(),
+        replicas_when_grown: config.replicas_when_grown,
+        staying_machines_min: crate::config::VOTERS_LEFT_MIN,
+        ..usual
+    }
 }
 
 /// A runtime for etcd's work alone, until this is dropped. A new leader's sockets are busy for seconds with a

@@ -72,6 +72,8 @@ pub struct Config {
     pub store: Option<String>,
     /// The number of replicas that the cluster goes by, once a leader has said so. It overrules the mode's.
     pub agreed_replicas: Option<u32>,
+    /// The node asks for more replicas than its mode's, up to so many, once there are core machines for them.
+    pub replicas_when_grown: u32,
     /// A random number, new at every start. What a node said in one life counts for nothing in the next.
     pub incarnation: u64,
     /// The longest that a node and the leader stay silent. Retries and housekeeping are paced by it too.
@@ -113,6 +115,7 @@ impl Config {
             mode,
             store: None,
             agreed_replicas: None,
+            replicas_when_grown: 0,
             incarnation,
             heartbeat: Duration::from_millis(500),
             failure_timeout: Duration::from_secs(4),

@@ -12,6 +12,7 @@ use std::fs::{self, File, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use seamline_node::api::NodeView;
@@ -20,7 +21,7 @@ use seamline_node::{ClusterFile, Member, Role, check_format, create_private_fold
 use serde::{Deserialize, Serialize};
 
 use super::processes::Group;
-use crate::commands::node::Options;
+use crate::commands::node::{Options, USUAL_REPLICAS};
 use crate::failure::Failure;
 
 /// More nodes than this on one host are a crowd.
@@ -43,6 +44,9 @@ pub struct Plan {
     /// Whether the nodes have yet to come up with the store in those. Until then it may be corrected.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_store_untried: bool,
+    /// Whether nobody chose the number of replicas, and it began below the usual one for want of nodes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_replicas: bool,
     /// Where the next node may listen. Neither names nor ports are used twice.
     next_address: SocketAddr,
     next_number: usize,
@@ -74,8 +78,14 @@ impl Folder {
         let random = || RandomState::new().hash_one(0);
         let ip = Ipv4Addr::new(127, 1 + (random() % 254) as u8, random() as u8, 1 + (random() % 254) as u8);
         let cluster = ClusterFile { id: format!("{:016x}", random()), nodes: Vec::new() };
-        let plan =
-            Plan { cluster, options, is_store_untried: false, next_address: (ip, PORTS.start).into(), next_number: 1 };
+        let plan = Plan {
+            cluster,
+            options,
+            is_store_untried: false,
+            lacks_replicas: false,
+            next_address: (ip, PORTS.start).into(),
+            next_number: 1,
+        };
         Ok(Folder { path: path.canonicalize().map_err(|why| unusable(path, why))?, plan })
     }
 
@@ -120,6 +130,10 @@ impl Folder {
         self.plan.next_address.set_port(port + PORTS_PER_NODE);
         self.plan.next_number += 1;
         self.plan.cluster.nodes.push(node.clone());
+        if self.plan.lacks_replicas {
+            let core = (self.nodes_of(Role::Core).count() as u32).min(USUAL_REPLICAS);
+            self.plan.options.replicas = self.plan.options.replicas.max(NonZero::new(core));
+        }
         Ok(node)
     }
 
@@ -174,6 +188,7 @@ impl Folder {
             // The other nodes' disks are no more a job's business than this one's.
             command.arg("--deny").arg(&self.path);
             command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.options.as_arguments());
+            command.args(self.plan.lacks_replicas.then(|| format!("--replicas-when-grown={USUAL_REPLICAS}")));
             command.args((node.role == Role::Worker).then_some("--worker"));
             if self.plan.options.etcd.is_empty() {
                 let seeds = self.nodes_of(Role::Core).take(SEEDS_MAX);

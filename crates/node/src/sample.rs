@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use seamline_model::{Effort, InputError, Program, Record, Step, TileId, Turn, inbox};
+use seamline_model::{Effort, InputError, Needs, Program, Record, Step, TileId, Turn, inbox};
 use seamline_protocol::{Outline, Sample};
 
 /// In a smaller job, the program's own guess at the disk can be far off and still fit.
@@ -31,6 +31,9 @@ const RUNS_AHEAD: u64 = 4;
 /// and its state to double.
 const HARD_ROUNDS: u64 = 32;
 
+/// Those of a grid's tile in two rounds, and of its four neighbours.
+const RECORDS_HELD: u64 = 6;
+
 /// A job's time over that of its first round, which is all that is sampled. It is from 1.0 to 1.5 in real jobs.
 pub(crate) const JOB_OVER_FIRST_ROUND: f64 = 1.4;
 
@@ -42,6 +45,14 @@ pub(crate) fn tells_time(outline: &Outline) -> bool {
 /// Whether the job is also large enough for its disk to matter.
 pub(crate) fn tells_disk(outline: &Outline) -> bool {
     tells_time(outline) && outline.tiles >= TILES_MIN
+}
+
+/// Whether a process has room for a sample, beside its other work, though the whole job may not fit. A sample holds one
+/// tile at a time, with the records of its neighbours.
+pub(crate) fn fits(outline: &Outline, memory_bytes: u64) -> bool {
+    let Needs { workspace_bytes, open_bytes, state_bytes, border_bytes, output_bytes, .. } = outline.needs;
+    let records = border_bytes.saturating_add(output_bytes).saturating_mul(RECORDS_HELD);
+    [workspace_bytes, open_bytes, state_bytes, records].into_iter().fold(0, u64::saturating_add) <= memory_bytes / 2
 }
 
 /// Puts what a sample tells in the place of the program's guesses.

@@ -51,6 +51,8 @@ pub(crate) struct Quotas {
     /// The mebibytes of the threads that paint rasters.
     painters: Quota,
     threads: usize,
+    /// What the whole process may use.
+    pub memory_bytes: u64,
 }
 
 impl Quotas {
@@ -77,6 +79,7 @@ impl Quotas {
             renewals: Quota::new(32),
             painters: Quota::new(((memory_bytes / 4) >> 20).clamp(2, 1 << 28) as usize),
             threads: threads.max(1),
+            memory_bytes,
         }
     }
 

@@ -10,7 +10,6 @@ import rig
 import users
 
 
-@pytest.mark.known_bug("C403", certain=False)
 def test_a_second_priority_gives_a_user_no_more_time(up, tmp_path):
     cluster = up(1, "--memory", "512MiB", "--disk", "1GiB")
     tokens = {name: users.add(cluster, name) for name in ("ann", "bob")}

@@ -5,6 +5,10 @@
 //! clock of one who has no work is dragged along, a *credit* behind the others: a user who comes back with a small job
 //! goes first for that long, and nobody can save up more.
 //!
+//! A user has a clock for each priority. A task counts in full on the higher ones too, so that all of a user's jobs
+//! together get the share of the highest. On the lower ones it counts just so much that two priorities keep their
+//! proportion.
+//!
 //! One user's jobs that have had little time so far count as a single contender, and go in the order of submission. To
 //! run them side by side would only make all of them late.
 
@@ -22,6 +26,15 @@ const OVERTAKING_MAX: Duration = Duration::from_secs(10);
 
 /// Together, a user's fresh jobs count as so many of the others.
 const FRESH_WEIGHT: u32 = 4;
+
+/// How fast a priority's clock runs during its own tasks.
+fn pace(priority: Priority) -> u32 {
+    match priority {
+        Priority::Low => 256,
+        Priority::Normal => 64,
+        Priority::High => 16,
+    }
+}
 
 #[derive(Default)]
 pub struct Turns {
@@ -71,12 +84,12 @@ impl Turns {
     }
 
     pub fn charge(&mut self, Contender { claim, job, .. }: Contender, took: Duration) {
-        let weighted = match claim.priority {
-            Priority::Low => took * 4,
-            Priority::Normal => took,
-            Priority::High => took / 4,
-        };
-        self.claims.advance(claim.clone(), weighted);
+        let own = pace(claim.priority);
+        for priority in [Priority::Low, Priority::Normal, Priority::High] {
+            let other = pace(priority);
+            let weighted = took * other.min(own * own / other) / pace(Priority::Normal);
+            self.claims.advance(Claim { priority, ..claim.clone() }, weighted);
+        }
         self.jobs
             .entry(claim.clone())
             .or_default()
@@ -134,6 +147,17 @@ mod tests {
         let (ann, bob) = (("ann", Priority::Normal), ("bob", Priority::Normal));
         let jobs = [ann, bob, bob, bob, bob, ("nightly", Priority::High), ("idle", Priority::Low)];
         assert_eq!(share(&mut Turns::default(), jobs, 2500), [400, 100, 100, 100, 100, 1600, 100]);
+    }
+
+    #[test]
+    fn a_users_priorities_divide_the_share_of_the_highest() {
+        use Priority::{High, Low, Normal};
+        let cases = [(Normal, Low, [500, 400, 100]), (High, Normal, [250, 800, 200]), (High, Low, [170, 640, 40])];
+        for (higher, lower, due) in cases {
+            let jobs = [("ann", Normal), ("bob", higher), ("bob", lower)];
+            let got = share(&mut Turns::default(), jobs, due.iter().sum());
+            assert!(got.iter().zip(due).all(|(got, due)| got.abs_diff(due) <= 2), "{got:?}");
+        }
     }
 
     #[test]

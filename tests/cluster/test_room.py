@@ -17,8 +17,11 @@ def test_a_model_of_4096_tiles_can_be_uploaded(up, tmp_path):
 
 def test_a_job_that_waits_for_disk_is_logged_once(up):
     cluster = up(3, "--memory", "1GiB", "--disk", "512MiB")
+    # The job fits on empty disks, and not once uploads have a fifth of them.
+    disk = cluster.ask("label", "mosaic:1792x1792", "--dry-run")[0]["disk_needed_bytes"] // 3 + (1 << 20)
+    cluster.up("--disk", disk)
     assert users.small_job_ends(cluster, cluster.token(), 60)
-    for _ in range(4):
+    for _ in range(0, disk // 5, 8 << 20):
         users.put_blob(cluster, cluster.token(), random.randbytes(8 << 20))
     assert users.small_job_ends(cluster, cluster.token(), 60)
     job = users.submit(cluster, cluster.token(), {"key": "large", "model": "mosaic:1792x1792"})
@@ -68,7 +71,6 @@ def test_five_small_nodes_take_a_small_graph(up):
     cluster.ask("label", "regions:3000", "--tile", 300, "--tolerance", 0, "--dry-run")
 
 
-@pytest.mark.known_bug("G12", certain=False)
 def test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget(up):
     cluster = up(1, "--memory", "384MiB", "--disk", "200GiB")
 
@@ -99,7 +101,6 @@ def test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it(up, tmp_
     assert jobs.run("marginals", rig.write_frustrated(tmp_path, 192, seed=1), *settings).returncode == 3
 
 
-@pytest.mark.known_bug("Q30", certain=False)
 def test_a_dry_run_that_lacks_memory_tells_the_same_disk():
     def dry_run(memory):
         outcome = jobs.run(
@@ -122,9 +123,22 @@ def test_a_dry_run_that_lacks_memory_tells_the_same_disk():
     assert short["disk_needed_bytes"] < 2 * ample["disk_needed_bytes"]
 
 
-@pytest.mark.known_bug("W51", certain=False)
 def test_a_local_cluster_that_has_grown_keeps_three_copies(up):
     cluster = up(1)
     cluster.add(), cluster.add()
     users.put_blob(cluster, cluster.token(), b"precious")
     assert users.within(10, lambda: len(list(cluster.folder.glob("n*/files/blob-*"))) == 3)
+
+
+def test_what_two_nodes_held_gets_a_third_copy_on_an_added_one(up):
+    cluster = up(2)
+    job = cluster.ask("label", "mosaic:32x32", "--tile", 16, "--detach")[0]["job"]
+    rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
+    shards = cluster.status(job)["shards"]
+    cluster.add()
+
+    def copies() -> list[int]:
+        status, body = users.ask(cluster.addresses()[0], cluster.token(), "GET", "usage")
+        return [node["copies"] for node in json.loads(body)] if status == 200 else []
+
+    rig.until(lambda: copies() == [shards] * 3, "a copy on each node")

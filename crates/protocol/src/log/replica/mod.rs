@@ -134,10 +134,20 @@ impl Replica {
     pub fn discard_stateless_log(&mut self, world: &World, storage: &mut Storage, of: ShardId) {
         if self.copies.contains_key(&of) && !self.results.holds(of) {
             self.discard_log(storage, of);
-            // The duty ended if the log was whole. If the shard is marked as lost already, no new view will renew it.
-            if world.is_replica(of) {
-                self.duties.entry(of).or_default();
-            }
+            self.renew_duty(world, of);
+        }
+    }
+
+    /// Discards a copy that the leader has rejected. A replica then asks for the right one.
+    pub fn discard_rejected(&mut self, world: &World, storage: &mut Storage, of: ShardId) {
+        self.discard(storage, of);
+        self.renew_duty(world, of);
+    }
+
+    /// The duty ended if the discarded log was whole, and there may be no new view to renew it.
+    fn renew_duty(&mut self, world: &World, of: ShardId) {
+        if world.is_replica(of) {
+            self.duties.entry(of).or_default();
         }
     }
 
@@ -398,4 +408,34 @@ fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: 
 fn needs_log(ledger: &Ledger, run: RunId) -> bool {
     let is_being_remade = ledger.is_rewound() && run == ledger.run();
     !ledger.is_forgotten() && (!ledger.is_archived() || is_being_remade)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::JobState;
+    use crate::job::view::{Change, Standing};
+
+    #[test]
+    fn only_a_replica_wants_a_rejected_log_again() {
+        let run = RunId { job: JobId(1), attempt: 0 };
+        let mut world = World { me: Some(0), ..World::default() };
+        world.view.apply(&Change::Standing(Standing {
+            run,
+            state: JobState::Running,
+            is_on_trial: false,
+            frontier: 3,
+            verified: true,
+            saved: 3,
+            foldable: 3,
+            retired: true,
+            progress: 0,
+            moved_at: None,
+            waits_for: None,
+        }));
+        world.view.apply(&Change::Replicas { job: run.job, first: 0, count: 1, replicas: vec![0, 1] });
+        let mut replica = Replica::default();
+        (0..2).for_each(|shard| replica.discard_rejected(&world, &mut Storage::default(), run.shard(shard)));
+        assert!(replica.duties.keys().eq([&run.shard(0)]) && replica.behind.contains(&run.shard(0)));
+    }
 }

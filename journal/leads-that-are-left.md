@@ -39,8 +39,6 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - The simulator's seeds 420001502, 16620006610 and 8007155237 pass, but may no longer take their old course.
 - A client that asks for a lost result less often than every 16 s may never get the final refusal, since [each verdict lapses](bugs/K406-no-final-refusal-for-a-crowd.md).
 - A result counts as lost while its holders are up and cannot read their disks.
-- A replica whose log is rejected after its duty has ended does not take the duty up again (Q26). `Replica::discard_stateless_log` shows how it could. Nobody has staged it.
-- A job that failed on a changed input and has lost copies is never archived (Q27). That costs only room, until it is forgotten.
 - Without a store, the recorded histories would not notice a needless suspension of tokens: whether the survivors saw the quorum end depends on timing.
 - A worker that is forked during a call can still hang where `memfd_create` is forbidden.
 - A map of 20 unnamed classes is refused as a guide.

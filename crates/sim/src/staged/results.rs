@@ -176,9 +176,8 @@ fn outputs_that_a_failed_job_loses_before_it_is_archived_are_called_lost() -> Re
     world.conclude()
 }
 
-/// R24. All disks go back to an early round, and the input has changed, so no copy of any shard is ever complete again.
-#[test]
-fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> {
+/// All disks go back to an early round, and the input has changed, so no copy of any shard is ever complete again.
+fn with_the_remains_of_a_failed_job() -> Result<World, Violation> {
     let mut world = World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(4, 60), 500 * MILLI)]);
     world.run_until(|world| world.known[0].round >= 3)?;
     let old_disks: Vec<_> = world.cluster.hosts.iter().map(|host| host.disk.clone()).collect();
@@ -188,7 +187,22 @@ fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> 
         world.replace_disk(Fault::OldDisk, host, disk, SECOND)?;
     }
     world.run_until(|world| world.known[0].ending.is_some())?;
+    Ok(world)
+}
 
+// known_bug("Q27")
+#[test]
+#[should_panic(expected = "it keeps its logs")]
+fn a_failed_job_that_has_lost_copies_is_archived() {
+    let mut world = with_the_remains_of_a_failed_job().unwrap();
+    world.run_for(120).unwrap();
+    assert!(world.has_reached("a job is archived"), "it keeps its logs");
+}
+
+/// R24.
+#[test]
+fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> {
+    let mut world = with_the_remains_of_a_failed_job()?;
     let fullest = (0..4).max_by_key(|&host| world.cluster.hosts[host].disk.used()).unwrap();
     world.cluster.ask_to_leave(fullest);
     world.run_until(|world| world.cluster.hosts[fullest].retired)?;

@@ -71,8 +71,8 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W47 | Another engine cannot resume a `--state` folder | **No breach:** an unfinished job of an earlier release is promised only its saved round, which [`fetch --state` writes](../docs/upgrading.md) |
 | W48 | An admitted job can outgrow the disk | **No breach** in the pause, which is promised. **Mended** for a job that was admitted to more than the nodes would give ([B6](bugs/B6-admitted-to-more-disk-than-it-got.md)): `test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it` |
 | W49 | Small jobs wait behind a full disk or slow tiles | **Not yet examined.** A large job that waits behind a tiny one, and holds back long ones, is **open** ([C401](bugs/C401-a-paused-job-held-up-all-long-ones.md)): `test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting` |
-| W50 | Too many records stop jobs, or end a small node | **Open** where records take the memory of a queued job (G12): `test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget`. The rest is **not yet examined** |
-| W51 | A cluster that began with one or two nodes keeps that few copies | **Open:** `test_a_local_cluster_that_has_grown_keeps_three_copies`. [Added nodes still bring no more copies](../docs/cluster.md) |
+| W50 | Too many records stop jobs, or end a small node | A queued job whose memory records have taken still waits, and now says so (G12): `test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget`. The rest is **not yet examined** |
+| W51 | A cluster that began with one or two nodes keeps that few copies | **Mended:** [added nodes bring more copies](bugs/W51-a-small-cluster-that-grew.md) |
 | W52 | A node leaves only while three core nodes stay | **No breach:** a node cannot hand its copies and its vote to a machine that has them already, and replicas and voters are promised distinct machines. `drain` is refused with the reason (`test_workers_do_not_count_among_the_machines_that_a_drain_needs`). A node that was signalled works on, and leaves once another has joined: `test_of_three_nodes_that_are_asked_to_leave_at_once_only_those_go_that_can_be_spared` |
 | W53 | Restarted, leaderless or far nodes answer later | **No breach** for a restarted node, which must catch up first, and says so ([A17](bugs/A17-an-old-disk-answers.md)). Names without a leader, and the 15 s for a far node, are **not yet examined** |
 | W54 | A node that is cut off still serves a revoked token | **Mended** ([Q33](bugs/Q33-a-revoked-token-on-a-node-apart.md)): `test_a_node_that_is_cut_off_shows_a_revoked_viewer_nothing` |

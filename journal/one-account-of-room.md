@@ -35,7 +35,7 @@ The simulator counts the copies of a job's upload whenever one is deleted. Two t
 
 ## What is left
 
-`patches/admission-and-queueing.patch`, in this folder, has unmerged fixes with tests and pages for G6, G2 and C402. It also has tests on real nodes of full disks, and of the limits on jobs and requests. It was never tested in full, and its changes to `service.rs` and the scheduler must be merged by hand. Its fix of G6 changes the wire. Its fix of G2 breaks `only_a_huge_job_has_shards_that_are_not_sized_for_the_worst_data`, and its fix of C402 does not pass the test. Its test of the limits needs a smaller job. It leaves out the README, the wire's golden file and the OpenAPI description.
+`patches/admission-and-queueing.patch`, in this folder, has unmerged fixes with tests and pages for G6, G2, C401 and C402. It also has tests on real nodes of full disks, and of the limits on jobs and requests. It was never tested in full, and its changes to `service.rs` and the scheduler must be merged by hand. Its fix of G6 changes the wire. Its fix of G2 breaks `only_a_huge_job_has_shards_that_are_not_sized_for_the_worst_data`, and its fix of C402 does not pass the test. Its test of the limits needs a smaller job. It leaves out the README, the wire's golden file and the OpenAPI description.
 
 - **G6.** The nodes could report each user's room to the leader. But pieces that they have already take none, so the client must hash its pieces before a refusal stands. [C5](bugs/C5-a-repeated-upload-that-would-not-fit.md) needs the same.
 - **G2.** A plan counts a shard only on its runner, and every node holds about 5 KB for each.

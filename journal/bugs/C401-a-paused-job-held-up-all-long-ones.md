@@ -1,13 +1,11 @@
 # C401, C402: small jobs keep a large one queued
 
-**C402 is open. Found by** a tester of the core.
+**Open. Found by** a tester of the core.
 
-**How it showed.** A job for two thirds of the disk stayed queued behind a tiny one whose input hung, and held back every long job (C401). Small jobs of 36 s each that overlapped starved it (C402).
+A job for two thirds of the disk stayed queued behind a tiny one whose input hung, and held back every long job (C401). Small jobs of 36 s each that overlapped starved it (C402).
 
-**Cause.** `lack_of_disk` doubled a job's need as soon as any other had started. `make_way` assumed that all started jobs would end. It also stops holding back brief jobs once one has run for 20 s.
+`lack_of_disk` doubles a job's need as soon as any other has started. `make_way` assumes that all started jobs will end, and stops holding back brief jobs once one has run for 20 s. The margin should be the smaller of the two needs, a paused job should count as staying, and a user whose job has passed and stayed should not pass again.
 
-**Fix of C401.** The margin is the smaller of the job's need and what the others have reserved. A job holds nobody back for room that a paused job has. `test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting` tests the margin. `test_a_job_that_waits_for_disk_is_logged_once` had relied on the doubling to make its job wait, and now really leaves it too little disk.
+`test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting` is expected to fail.
 
-**Cost.** A large job beside small ones has less margin, so it may pause for disk where it would have waited.
-
-**What was tried for C402,** which now takes a job that does not fit beside the small ones. A user whose brief job has passed the waiting one and stayed was barred from passing again (`../patches/admission-and-queueing.patch`). In the simulator that held back no job at all. The likely reason is that `lack_of_disk` counts the present files of the jobs that it supposes gone, so that holding back never seems to help. `small_jobs_that_last_do_not_starve_a_large_one` is expected to fail.
+**What was tried** is in `../patches/admission-and-queueing.patch`. With the smaller margin that test passed 20 of 20 runs, and the simulator's seeds passed. But `test_a_job_that_waits_for_disk_is_logged_once` relies on the doubling (the patch has a successor), and a run of the other tests of queueing did not end in time, so the fix was taken back. Barring users held back no job in the staged test of C402, whose large job may never fit at all.

@@ -17,11 +17,8 @@ def test_a_model_of_4096_tiles_can_be_uploaded(up, tmp_path):
 
 def test_a_job_that_waits_for_disk_is_logged_once(up):
     cluster = up(3, "--memory", "1GiB", "--disk", "512MiB")
-    # The job fits on empty disks, and not once uploads have a fifth of them.
-    disk = cluster.ask("label", "mosaic:1792x1792", "--dry-run")[0]["disk_needed_bytes"] // 3 + (1 << 20)
-    cluster.up("--disk", disk)
     assert users.small_job_ends(cluster, cluster.token(), 60)
-    for _ in range(0, disk // 5, 8 << 20):
+    for _ in range(4):
         users.put_blob(cluster, cluster.token(), random.randbytes(8 << 20))
     assert users.small_job_ends(cluster, cluster.token(), 60)
     job = users.submit(cluster, cluster.token(), {"key": "large", "model": "mosaic:1792x1792"})

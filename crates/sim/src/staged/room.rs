@@ -194,23 +194,3 @@ fn assert_last_job_ends(seed: u64, mut world: World) {
     world.run_for(60).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     assert!(world.known.iter().all(|known| known.ending.is_some()), "seed {seed}: {:?} are used", used(&world));
 }
-
-/// Each is thought brief and lasts for over half a minute. The large one needs the disks to itself.
-// known_bug("C402")
-#[test]
-#[should_panic(expected = "it had to outwait them all")]
-fn small_jobs_that_last_do_not_starve_a_large_one() {
-    let small = |number: u64| Job {
-        start: 15 * number * SECOND,
-        ..job(&format!("small {number}"), Toy::in_a_row(1, 36).with_outputs_of(120 << 10), SECOND)
-    };
-    let mut jobs: Vec<Job> = (0..16).map(small).collect();
-    let mut large = Job { start: 40 * SECOND, ..job("large", Toy::in_a_row(1, 1).with_outputs_of(900 << 10), MILLI) };
-    large.submission.claim.user = "nightly".into();
-    jobs.push(large);
-    let mut world = World::staged(with_disk(4960 << 10), 3, jobs);
-    world.run_for(200).unwrap();
-    let has_had_its_turn = world.known[16].ending.is_some();
-    world.run_until(|world| world.known[16].ending.is_some()).unwrap();
-    assert!(has_had_its_turn, "it had to outwait them all");
-}

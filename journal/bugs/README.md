@@ -171,6 +171,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [G9: a withdrawal from nobody](G9-a-withdrawal-from-nobody.md)
 - [An empty window panicked on every node](G10-an-empty-window.md)
 - [G11. Watchers of an ended job filled a node](G11-a-crowd-of-watchers.md)
+- [G12: records took the memory of a queued job](G12-records-took-a-queued-jobs-memory.md)
 - [H2, R3. A disk that hangs was never taken for failed](H2-a-disk-that-hangs.md)
 - [H3. A job failed because the holders of its upload were down while it published](H3-an-upload-out-of-reach.md)
 - [H4. A poison tile in the pass that makes a confidence killed nodes for ever](H4-poison-in-the-confidence.md)
@@ -530,6 +531,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
 - [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)
 - [Q25. A lost result was not made again from the same bytes](Q25-the-same-bytes-under-a-new-time.md)
+- [Q26: a rejected log was not replaced](Q26-a-rejected-log-was-not-replaced.md)
+- [Q27: a failed job that has lost copies keeps its logs](Q27-a-failed-job-keeps-its-logs.md)
+- [Q30: a dry run that lacked memory took no sample](Q30-a-dry-run-without-its-sample.md)
 - [Q33: a revoked token on a node that is cut off](Q33-a-revoked-token-on-a-node-apart.md)
 - [Q34: another's map as an input](Q34-anothers-map-as-an-input.md)
 - [Q35: others' jobs in a reason](Q35-others-jobs-in-a-reason.md)
@@ -707,6 +711,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [W31: GDAL cannot place a rotated Zarr, and a vertical CRS is dropped](W31-rotated-zarrs-and-heights.md)
 - [W33. An edit under the old size and time gets the old map](W33-an-edit-under-the-old-time.md)
 - [W34. A VRT that overruled a file's nodata value was misread](W34-a-vrt-that-overrules-nodata.md)
+- [W51: a small local cluster kept its few copies](W51-a-small-cluster-that-grew.md)
 - [W59. A map without its log is anybody's input](W59-a-map-without-its-log.md)
 - [X201: An update of a saved raster kept labels where there was no data](X201-an-update-of-a-saved-raster.md)
 - [X202: A killed run cost a version of the confidence](X202-a-killed-run-costs-a-confidence.md)

@@ -22,6 +22,8 @@ Each later median lies within the range of the earlier runs. But runs of one com
 All twelve jobs converged in round 6, with the same score and bound, and a gap of 0.080%. The digest began with `b284024eb4b1` in all six before the fixes, and with `83ddf23ce56b` in all six after them.
 Another digest is expected, since it [now covers the pixels without data](bugs/L9-one-digest-for-two-answers.md). The maps were not compared pixel by pixel.
 
+The same trial of `781373ca` against the later `6195cb91` kept only the time of each whole run, with both jobs. It took 31.3, 32.4 and **32.2** s before, and 32.0, **32.0** and 33.7 s after, so the worst pair was 5% slower. The CPU time was 175, 178 and **176** s before, and **179**, 176 and 187 s after. The digests were as above.
+
 These are the steps, with new folders `trial` and `out` for each run. The wall times are those of the two `label` commands. `SEAMLINE_TEST_DATA` must name the folder of test data.
 
     cargo build --release --locked -p seamline-cli
@@ -53,6 +55,9 @@ These are the larger costs in [the bugs' pages](bugs/README.md) and the release'
 | Availability | A recovery waits for the operator if [a survivor's disk cannot be read](bugs/Q21-a-survivor-that-could-not-be-read.md) or [the backup is damaged](bugs/K11-a-recovery-passed-over-a-damaged-backup.md). Restoring etcd key by key [always needs a recovery](bugs/O11-a-leader-in-the-middle-of-a-restore.md) | Not measured |
 | Availability | An automatic recovery [waits for a damaged backup](bugs/an-automatic-recovery-passed-over-a-damaged-backup.md), and [does not begin without the arbiter](bugs/Z22-automatic-recovery-binds-another-store.md) | Not measured |
 | Availability | After a recovery that may have lost a revocation, [all tokens wait for the operator](bugs/a-recovery-brought-back-a-revoked-user.md) | Not measured |
+| Availability | Without a store, a machine from an abandoned recovery [can suspend all tokens](bugs/O404-a-returning-machine-halted-a-cluster.md), and only `user confirm` ends that | Not measured |
+| Availability | A fetch [waits for a holder that may return](bugs/W9-lost-or-only-out-of-reach.md), and a store of `predict` [cannot be opened during an update](bugs/I403-a-stopped-update-of-predict.md) | Not measured |
+| Speed | An edit of a network's function costs `predict` [one full comparison](bugs/Q42-another-network-under-one-version.md). Wide or scaled logits take [one more pass](bugs/W15-logits-near-a-billion.md) | Not measured |
 | Availability | A cluster whose store was emptied [has no leader](bugs/K13-a-leader-with-another-store.md) until its operator acts | Not measured |
 | Availability | A node without a leader [shows jobs only to the first operator](bugs/Q33-a-revoked-token-on-a-node-apart.md) | Not measured |
 | Availability | Without a leader, [a shared job cannot be seen](bugs/C8-a-share-that-a-node-has-not-seen-end.md). A node that is far behind [serves no stream or fetch](bugs/C1-a-status-before-catching-up.md) | Not measured |

@@ -417,6 +417,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [M71. Learned evidence along hard constraints could give wrong beliefs](M71-learned-evidence-along-hard-constraints.md)
 - [M72. Huge entries coarsened a graph's fractions before the weights read them](M72-a-coarse-unit-before-the-weights.md)
 - [M73. Without weights, `label` stalls on a large graph with both kinds of mask](M73-a-large-hard-graph-stalls.md)
+- [M501. A mask spoils the marginals of a graph of whole numbers at a low temperature (open)](M501-a-mask-at-a-low-temperature.md)
+- [M502. `--state` replaces a `job.json` that is not Seamline's (open)](M502-a-users-job-json.md)
+- [M503. A penalty table with fractions is refused (open)](M503-fractions-in-a-penalty.md)
 - [N2. A failed `save` destroyed the earlier file](N2-a-save-that-fails.md)
 - [N3, N5. A warm start changed what was learned](N3-N5-a-warm-start-only-starts.md)
 - [N4, N19. Longer training spoilt the weights, and the documents claimed too much](N4-N19-training-keeps-its-regularisation.md)

@@ -1,4 +1,4 @@
-"""M503: a penalty table with fractions is refused, against grids.md and the contract. Drop into tests/."""
+"""M503: a penalty table with fractions is refused, against grids.md and the contract."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""M501: masks leave a graph of whole numbers too few bits for a low temperature. Drop into tests/."""
+"""M501: masks leave a graph of whole numbers too few bits for a low temperature."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""M502: --state replaces a job.json that is not Seamline's. Drop into tests/."""
+"""M502: --state replaces a job.json that is not Seamline's."""
 
 import pytest
 

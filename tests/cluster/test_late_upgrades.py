@@ -98,6 +98,9 @@ def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up):
         server.socket = serving.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         rig.until(lambda: calls.count("greet") > 12, "each node to have greeted it a few times")
+        # Until then, a node may have gone by the last greeting of the real n4.
+        calls.clear()
+        rig.until(lambda: calls.count("greet") > 12, "as many greetings again")
         server.shutdown()
     assert "join" not in calls
 

@@ -3,9 +3,11 @@ import signal
 import subprocess
 import time
 
+import numpy as np
 import pytest
 
 import jobs
+import rasters
 import rig
 
 
@@ -74,12 +76,15 @@ def test_many_jobs_are_forgotten_at_once_but_only_ones_own_that_have_ended(users
     ask(cai, "cancel", running)
 
 
-def test_a_job_that_waits_for_disk_names_what_could_be_forgotten(up):
-    cluster, model = up(3, "--disk", "64MiB"), "mosaic:1000x1000"
-    ended = [cluster.ask("label", it, "--detach")[0]["job"] for it in ("mosaic:64x64", "mosaic:200x200")]
+def test_a_job_that_waits_for_disk_names_what_could_be_forgotten(up, tmp_path):
+    cluster, model = up(3, "--disk", "1GiB"), "mosaic:1000x1000"
+    needed = jobs.events_of(jobs.run("label", model, "--dry-run", "--json", "--cluster", cluster.folder).stdout)[0]["disk_needed_bytes"]
+    # It takes a fifth of each disk, which is more than the estimate leaves free.
+    rasters.write(tmp_path / "large.tif", np.random.default_rng(1).normal(size=(4, needed // 15 // 4096, 256)).astype("f4"))
+    small, large = ["mosaic:64x64"], [tmp_path / "large.tif", "--scores", "logits", "--upload", "--max-rounds", 2]
+    ended = [cluster.ask("label", *it, "--detach")[0]["job"] for it in (small, large)]
     for job in ended:
         cluster.ask("watch", job)
-    needed = jobs.events_of(jobs.run("label", model, "--dry-run", "--json", "--cluster", cluster.folder).stdout)[0]["disk_needed_bytes"]
     cluster.up("--disk", needed // 3 + 1, "--nodes", 3)
     job = cluster.ask("label", model, "--detach")[0]["job"]
     reason = rig.until(lambda: cluster.status(job)["reason"], "the job to wait")

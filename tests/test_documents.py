@@ -70,15 +70,10 @@ def test_the_reference_of_the_commands_is_their_help():
     assert (ROOT / "docs/commands.md").read_text() == commands.reference(), fix
 
 
-@pytest.mark.parametrize("folder", ["docs", "journal"])
+@pytest.mark.parametrize("folder", ["docs", "journal", "journal/bugs"])
 def test_the_index_has_every_page(folder):
-    index = (ROOT / folder / "README.md").read_text()
+    index = (ROOT / folder / "README.md").read_text() + journal_index.INDEXES.get(f"{folder}/README.md", str)()
     assert not [page.name for page in ROOT.glob(f"{folder}/*.md") if page.name != "README.md" and f"({page.name})" not in index]
-
-
-def test_the_journals_indexes_are_up_to_date():
-    for path, text in journal_index.indexes().items():
-        assert path.read_text() == text, "run `python tools/journal_index.py`"
 
 
 def test_the_http_api_has_every_route():

@@ -65,6 +65,12 @@ def test_every_link_inside_the_site_leads_somewhere(site, pages):
             assert not target.fragment or unquote(target.fragment) in pages[target.path].anchors, f"{address}: {link}"
 
 
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journals_indexes_link_to_every_page(pages, folder):
+    linked = {urljoin(f"/{folder}/", link) for link in pages[f"/{folder}/"].links}
+    assert {f"/{folder}/{page.stem}/" for page in ROOT.glob(f"{folder}/*.md") if page.name != "README.md"} <= linked
+
+
 def test_no_page_loads_anything_from_the_network(pages):
     assert not {resource for page in pages.values() for resource in page.resources if urlsplit(resource).netloc}
 

@@ -1,6 +1,4 @@
-"""Writes the journal's two indexes from its pages.
-
-    python tools/journal_index.py
+"""Lists the journal's pages. The site appends these lists to the journal's two READMEs, so a new page edits no other file.
 
 A page on a decision names its topic, and the question that it settles, in a comment under its title:
 
@@ -26,23 +24,6 @@ TOPICS = (
 )
 HEAD = re.compile(r"# (?P<title>.+)\n(<!-- (?P<topic>[^:\n]+?)(: (?P<question>.+))? -->\n)?")
 
-DECISIONS = """# The journal
-<!-- Written by tools/journal_index.py. -->
-
-One page for each decision: the problem, the options with their numbers, why one won, and what we got wrong.
-A page tells what was true when it was written. [The documents](../docs/README.md) tell what is true now.
-
-For a first taste, read [palettes](palettes.md), [what a saved round consists of](what-a-saved-round-consists-of.md) and
-[the full job](the-full-job.md). [One page](what-0-4-0-gained.md) sums up the last release, and single bugs have [pages of their own](bugs/README.md).
-"""
-
-BUGS = """# Single bugs
-<!-- Written by tools/journal_index.py. -->
-
-Each page tells how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-
-"""
-
 
 def heads(folder: Path) -> dict[str, re.Match[str]]:
     """The head of each page, by the name of its file. A2 comes before A10."""
@@ -62,17 +43,12 @@ def decisions() -> str:
         if head["topic"] not in rows:
             raise ValueError(f"{name} needs `<!-- TOPIC: QUESTION -->` under its title, with a topic of {TOPICS}")
         rows[head["topic"]].append(f"| [{head['title']}]({name}) | {head['question'] or ''} |\n")
-    return DECISIONS + "".join(f"\n| {topic} | |\n|---|---|\n{''.join(lines)}" for topic, lines in rows.items())
+    return "".join(f"\n| {topic} | |\n|---|---|\n{''.join(lines)}" for topic, lines in rows.items())
 
 
 def bugs() -> str:
-    return BUGS + "".join(f"- [{head['title']}]({name})\n" for name, head in heads(JOURNAL / "bugs").items())
+    return "\n" + "".join(f"- [{head['title']}]({name})\n" for name, head in heads(JOURNAL / "bugs").items())
 
 
-def indexes() -> dict[Path, str]:
-    return {JOURNAL / "README.md": decisions(), JOURNAL / "bugs/README.md": bugs()}
-
-
-if __name__ == "__main__":
-    for path, text in indexes().items():
-        path.write_text(text)
+# What to append to each README, by its path in the repository.
+INDEXES = {"journal/README.md": decisions, "journal/bugs/README.md": bugs}

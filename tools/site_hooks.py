@@ -5,6 +5,8 @@ from pathlib import Path
 from mkdocs.plugins import event_priority
 from mkdocs.structure.files import File
 
+import journal_index
+
 ROOT = Path(__file__).resolve().parent.parent
 PUBLISHED = ("*.md", "docs/**/*.*", "journal/**/*.md", "deploy/README.md", "deploy/alerts.yml", "examples/*.py", "LICENSE", "CITATION.cff")
 
@@ -24,8 +26,10 @@ def on_files(files, config):
     return files
 
 
-def on_page_markdown(markdown, **_):
-    """GitHub lets a list start right under a paragraph, and Python-Markdown needs an empty line between them."""
+def on_page_markdown(markdown, page, **_):
+    if index := journal_index.INDEXES.get(page.file.src_uri):
+        markdown += index()
+    # GitHub lets a list start right under a paragraph, and Python-Markdown needs an empty line between them.
     parts = CODE_BLOCK.split(markdown)
     parts[::2] = [PARAGRAPH_ABOVE_A_LIST.sub(r"\1\n", prose) for prose in parts[::2]]
     return "".join(parts)

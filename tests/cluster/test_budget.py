@@ -592,6 +592,25 @@ def test_a_burst_of_dry_runs_never_keeps_the_leader_busy_for_long(their_etcd, st
     assert small_job_ends(cluster, cluster.token(), 60)
 
 
+def test_a_users_job_does_not_wait_for_her_dry_runs(start, tmp_path):
+    """Her dry runs cannot end, since their input is on a server that never answers."""
+    with socket.create_server(("127.0.0.1", 0)) as server, contextlib.ExitStack() as held:
+        root = f"http://127.0.0.1:{server.getsockname()[1]}/"
+        cluster = start(1, roots=[root])
+        address, user = cluster.addresses()[0], add(cluster, "ada")
+        for number in range(200):
+            body = json.dumps({"key": str(number), "model": f"{root}{number}.tif", "reading": {"scores": "logits"}}).encode()
+            held.enter_context(begin(address, user, "POST", "estimate", len(body), body))
+        server.settimeout(60)
+        for _ in range(2):
+            held.enter_context(server.accept()[0])
+        assert ask(address, user, "POST", "jobs", {"key": "named", "model": "mosaic:64x64"})[0] == 200
+        jobs.write_mosaic(tmp_path / "model", 16, 16, seed=1)
+        (tmp_path / "token").write_text(user)
+        as_ada = "--cluster", cluster.folder, "--token-file", tmp_path / "token"
+        jobs.succeed("label", tmp_path / "model", "--upload", "-o", tmp_path / "labels.npy", *as_ada)
+
+
 def test_dry_runs_through_many_nodes_keep_the_leader_no_busier_than_through_one(their_etcd, start):
     """S49. Each node passes on two at a time."""
     cluster = start(6, "--memory", "256MiB", "--etcd", ",".join(their_etcd.urls))

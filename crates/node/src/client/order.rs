@@ -186,7 +186,11 @@ impl Order<'_> {
     }
 
     fn check_room_for_new_job(&self) -> Result<(), Error> {
-        self.estimate()?.refusal.map_or(Ok(()), |why| Err(Error::Refused(why)))
+        let estimate = match &self.client.place {
+            Place::Alone(..) => self.estimate()?,
+            Place::Cluster(remote) => self.client.wait(remote.estimate_before_upload(&self.request))?,
+        };
+        estimate.refusal.map_or(Ok(()), |why| Err(Error::Refused(why)))
     }
 
     /// A lack of room does not concern a request whose key has a job already. Its submission will compare the two.

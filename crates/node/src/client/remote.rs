@@ -16,7 +16,8 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use super::nodes::{Nodes, broken, json, send};
-use crate::api::{Error, JobId, JobRequest, JobView, MemberView, State};
+use crate::api::{Error, EstimateView, JobId, JobRequest, JobView, MemberView, State};
+use crate::release::SUBMITTING_HEADER;
 use crate::trust::Token;
 use crate::{machine, tiles};
 
@@ -173,6 +174,11 @@ impl Remote {
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, request: &impl Serialize) -> Result<T, Error> {
         self.persist(async |node| json(self.nodes.request(node, Method::POST, path).json(request)).await).await
+    }
+
+    pub async fn estimate_before_upload(&self, request: &JobRequest) -> Result<EstimateView, Error> {
+        let post = |node: &str| self.nodes.request(node, Method::POST, "estimate").header(SUBMITTING_HEADER, "true");
+        self.persist(async |node| json(post(node).json(request)).await).await
     }
 
     /// A job that is gone after an attempt without an answer was forgotten by that attempt, for all that the client can know.

@@ -118,6 +118,7 @@ impl Host {
             user,
             grant: None,
             line: None,
+            is_dry_run: false,
         }
     }
 

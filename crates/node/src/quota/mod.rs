@@ -1,21 +1,12 @@
 //! What clients may take of a node. Everything has a limit, and no user gets more than half of it.
 
 mod fair;
-
-use std::collections::VecDeque;
-use std::sync::Mutex;
-use std::time::Duration;
-
-use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+mod lane;
 
 use self::fair::Yields;
 pub(crate) use self::fair::{Line, Quota, Share, Taker};
+pub(crate) use self::lane::Lane;
 use crate::api::Error;
-
-/// How long a check of a model is sure of its thread, and how often a request that waits for one asks for it.
-const QUICK_CHECK: Duration = Duration::from_secs(3);
-const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// All of a node's quotas.
 pub(crate) struct Quotas {
@@ -32,20 +23,20 @@ pub(crate) struct Quotas {
     pub memory: Quota,
     /// Answers for which other users have left none of that memory, one for each of a few users.
     spare_answers: Quota,
-    /// Threads that open a model to check it, which for a huge one takes hours.
-    checks: Quota,
-    /// The checks that have those, oldest first: when each began, and how to tell it to make way.
-    running_checks: Mutex<VecDeque<(Instant, oneshot::Sender<()>)>>,
-    /// The same threads for models that have stalled before, and so may hang, or that have had to make way.
-    pub slow_checks: Quota,
+    /// The lane of all requests but dry runs.
+    pub main_lane: Lane,
+    /// A dry run may solve tiles for seconds, and no submission is to wait for that.
+    pub dry_run_lane: Lane,
+    /// Dry runs that have begun or wait to begin. They take few of a user's requests.
+    queued_dry_runs: Quota,
+    /// Those that have begun. A user has as many as the lane serves at once, so the only long wait is the one to begin.
+    running_dry_runs: Quota,
     /// Processes that read, check or claim the output of a request.
     pub output_checks: Quota,
     /// Threads that decode outputs.
     pub decoders: Quota,
     /// Streams that are given many past rounds at once. That work shares its threads with the node's packets.
     pub replays: Quota,
-    /// Lists of all jobs, dry runs, and large submissions, for as long as the protocol has them.
-    pub large_questions: Quota,
     /// Blobs that are being renewed, for as long as the protocol is at it.
     pub renewals: Quota,
     /// The mebibytes of the threads that paint rasters.
@@ -69,13 +60,13 @@ impl Quotas {
             spare_uploads: Quota::for_each_user(4),
             memory: Quota::with(for_bodies, for_bodies / 2, Yields::SlowRequests),
             spare_answers: Quota::with(2, 1, Yields::SlowClients),
-            checks: Quota::new(4),
-            running_checks: Mutex::default(),
-            slow_checks: Quota::with(4, 2, Yields::AllButOneOfEachUser),
+            main_lane: Lane::new(),
+            dry_run_lane: Lane::new(),
+            queued_dry_runs: Quota::for_each_user(64),
+            running_dry_runs: Quota::for_each_user(2),
             output_checks: Quota::new(8),
             decoders: Quota::new(4),
             replays: Quota::new(4),
-            large_questions: Quota::new(4),
             renewals: Quota::new(32),
             painters: Quota::new(((memory_bytes / 4) >> 20).clamp(2, 1 << 28) as usize),
             threads: threads.max(1),
@@ -98,38 +89,10 @@ impl Quotas {
         take_or_spare(&self.memory, bytes, taker, || self.spare_answers.take_now_or_make_room(taker, 1))
     }
 
-    /// A turn at checking a model. While other users have all of them, it asks the oldest to [make way](Quotas::make_way).
-    pub async fn take_check(&self, taker: Taker<'_>) -> Share {
-        let mut turn = std::pin::pin!(self.checks.take(taker, 1));
-        let mut wait = ASK_EVERY;
-        loop {
-            if let Ok(turn) = timeout(std::mem::replace(&mut wait, ASK_EVERY), &mut turn).await {
-                return turn;
-            }
-            let mut running = self.running_checks.lock().unwrap();
-            running.retain(|(_, stop)| !stop.is_closed());
-            if self.checks.allows(taker.user, 1)
-                && running.front().is_some_and(|(began, _)| began.elapsed() >= QUICK_CHECK)
-                && let Some((_, stop)) = running.pop_front()
-            {
-                let _ = stop.send(());
-                // One that finds no room among the slow ones takes seconds to end.
-                wait = 2 * QUICK_CHECK;
-            }
-        }
-    }
-
-    /// Waits until a check that has just got its turn must give that up. Gives the turn with which it can go on as a slow
-    /// one, if there is room. So however many users have long checks, a quick one gets through.
-    pub async fn make_way(&self, taker: Taker<'_>) -> Result<Share, Error> {
-        let (stop, stopped) = oneshot::channel();
-        {
-            let mut running = self.running_checks.lock().unwrap();
-            running.retain(|(_, stop)| !stop.is_closed());
-            running.push_back((Instant::now(), stop));
-        }
-        let _ = stopped.await;
-        self.slow_checks.take_now(taker, 1)
+    /// A turn at a dry run. It comes soon or is refused, however many dry runs the user has sent.
+    pub async fn take_dry_run(&self, taker: Taker<'_>) -> Result<[Share; 2], Error> {
+        let place = self.queued_dry_runs.take_now(taker, 1)?;
+        Ok([place, self.running_dry_runs.take_soon(taker, 1).await?])
     }
 
     /// Whether any request waits for a turn at decoding or painting.
@@ -183,22 +146,28 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_the_oldest_check_makes_way() {
-        let quotas = Quotas::new(1 << 30, 1);
-        let takers = ["a", "b", "c", "d"].map(|user| Taker { user, line: None });
-        let _turns = takers.map(|taker| quotas.checks.take_now(taker, 1).unwrap());
-        let mut checks = takers.map(|taker| Box::pin(quotas.make_way(taker)));
-        assert!(checks.iter_mut().all(|check| check.now_or_never().is_none()));
-        quotas.running_checks.lock().unwrap().iter_mut().for_each(|(began, _)| *began -= QUICK_CHECK);
-        assert!(timeout(3 * ASK_EVERY, quotas.take_check(Taker { user: "e", line: None })).await.is_err());
-        assert_eq!(checks.map(|check| check.now_or_never().is_some()), [true, false, false, false]);
+    async fn a_burst_of_dry_runs_is_cut_short_and_leaves_the_users_other_turns_free() {
+        let (quotas, taker) = (Quotas::new(1 << 30, 1), Taker { user: "first", line: None });
+        let dry_run = async || {
+            let turn = quotas.take_dry_run(taker).await?;
+            Ok::<_, Error>((turn, quotas.dry_run_lane.take_check(taker).await))
+        };
+        let mut burst: Vec<_> = (0..400).map(|_| Box::pin(dry_run())).collect();
+        let outcomes: Vec<_> = burst.iter_mut().map(FutureExt::now_or_never).collect();
+        let (begun, refused): (Vec<_>, Vec<_>) = outcomes.iter().flatten().partition(|outcome| outcome.is_ok());
+        assert_eq!((begun.len(), refused.len()), (2, 400 - 64));
+        assert!(quotas.main_lane.take_check(taker).now_or_never().is_some());
+        assert!(
+            quotas.take_dry_run(Taker { user: "second", line: None }).now_or_never().is_some_and(|turn| turn.is_ok())
+        );
     }
 
     /// These are the figures of docs/security.md.
     #[test]
     fn the_limits_are_those_that_are_promised() {
         for (mebibytes, for_answers) in [(256, 24), (1024, 64), (1 << 20, 256)] {
-            let Quotas { memory, checks, decoders, large_questions, .. } = Quotas::new(mebibytes << 20, 1);
+            let Quotas { memory, decoders, main_lane: Lane { checks, large_questions, .. }, .. } =
+                Quotas::new(mebibytes << 20, 1);
             let limits = [memory, checks, decoders, large_questions].map(|it| (it.free(), it.for_one_user()));
             assert_eq!(limits, [(for_answers << 20, for_answers << 19), (4, 2), (4, 2), (4, 2)]);
         }

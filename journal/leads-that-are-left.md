@@ -52,7 +52,6 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - By reading, a greater branch of a recovery that returns with its quorum drops the other's suspension of tokens.
 - `test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing` failed once at a load of about 100 on 32 cores: a node sent `join` to the stand-in. The first came before any greeting, so it rested on the killed node's last one. The test now counts from when each node has greeted the stand-in.
 - `test_a_job_that_waits_for_disk_names_what_could_be_forgotten` failed in the same run. Its job fitted, and had waited only while a new leader took two ended jobs for active. Now an upload takes the room.
-- `tools/make_corpus.py` does not finish the part `cluster` with the program of disk format 7, so that format has no corpus yet.
 - `--min-area 5` under `never_beside` made 151 forbidden contacts in one map that had none. By reading, a legend's unknown keys are ignored, so a misplaced rule would vanish.
 - A repeated `POST /v1/jobs` gets 400 once its input is deleted, and a `Client` with relative paths breaks after `chdir`.
 - By reading, `repair` sizes all shards of a result alike, and `level` always copies from the fullest holder, so one dead link may stall a move.

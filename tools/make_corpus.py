@@ -7,6 +7,7 @@ The variable RELEASE names the folder, if two builds have one version.
 """
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -154,15 +155,20 @@ def versions() -> Any:
     return expected | {"command": f"label {RASTER}"}
 
 
-def updates() -> Any:
-    """Maps of two versions, with their logs and proofs. The second has the first of two corrections."""
-    with rasterio.open("inputs/annotations.tif") as truth:
+def write_pins(folder: str, like: str) -> None:
+    """Writes `first.tif` with one correction, and `both.tif` with another one far from it."""
+    with rasterio.open(like) as truth:
         wrong, profile = (truth.read() + 1) % 3, truth.profile | {"nodata": 255, "compress": "deflate"}
     pins = np.full_like(wrong, 255)
     for name, square in [("first", np.s_[:, 20:28, 20:28]), ("both", np.s_[:, 132:140, 132:140])]:
         pins[square] = wrong[square]
-        with rasterio.open(f"updates/{name}.tif", "w", **profile) as file:
+        with rasterio.open(f"{folder}/{name}.tif", "w", **profile) as file:
             file.write(pins)
+
+
+def updates() -> Any:
+    """Maps of two versions, with their logs and proofs. The second has the first of two corrections."""
+    write_pins("updates", "inputs/annotations.tif")
     lines = [f"label {RASTER}", f"label {RASTER} --update --pins updates/first.tif"]
     names = [f"updates/map.{ending}" for ending in ("tif", "vrt", "zarr", "npy")]
     return {"command": lines[0]} | {name: [written(line, name) for line in lines] for name in names}
@@ -339,9 +345,10 @@ def cluster() -> Any:
         it.await_round(job, 3)
         run(it.line("cancel cancelled", "user"))
         it.await_archiving(job)
+        # Learning stalls after some hundred rounds whatever its limit, so its rounds are slow and it comes last.
         unfinished = {
-            "unfinished-learn": "learn scenes:1x32x32,seed=1,labels=24 --labels 24 --tolerance 0 --max-rounds 2000",
             "unfinished": f"label inputs/frustrated {ENDLESS} --upload --shards 2 -o cluster/maps/never.npy",
+            "unfinished-learn": "learn scenes:1x128x128,seed=1,labels=24 --labels 24 --tolerance 0 --max-rounds 2000",
         }
         for name, line in unfinished.items():
             it.submit(name, line, "user")
@@ -350,7 +357,9 @@ def cluster() -> Any:
         # With two nodes the jobs pause, so that their saved rounds can be noted. The third's disk is a little behind.
         nodes = events(f"cluster status {it.folder}")[0]["nodes"]
         os.killpg(next(node["pid"] for node in nodes if not node["leader"]), signal.SIGKILL)
-        until(lambda: all(it.status(name)["state"] == "paused" for name in unfinished))
+        until(lambda: all(it.status(name)["state"] != "running" for name in unfinished))
+        if ended := [name for name in unfinished if it.status(name)["state"] != "paused"]:
+            raise RuntimeError(f"{ended} ended before a node was killed; make those jobs longer")
         time.sleep(3)
         return it.contents(without_result=("failed",)) | {"commands": lines | unfinished}
 
@@ -453,10 +462,79 @@ def parents() -> Any:
     return lines
 
 
+def companions() -> Any:
+    """Maps of two versions with their confidence and trust, on a disk and in a store. The second is an update."""
+    write_pins("companions", "inputs/annotations.tif")
+    shutil.copy("weights/grid.json", "companions/weights.json")
+    Path("companions/maps").mkdir()
+    command, maps = "label inputs/features.tif --weights companions/weights.json --tile 64", {}
+    with stores.s3("companions") as bucket:
+        os.environ.update(bucket.env())
+        for ending, folder in itertools.product(("tif", "vrt", "zarr"), ("companions/maps", f"{bucket.url}/maps")):
+            names = [f"{folder}/{name}.{ending}" for name in ("map", "confidence", "trust")]
+            outputs, runs = "-o {} --confidence {} --trust-map {}".format(*names), []
+            for options in ("", "--update --pins companions/first.tif"):
+                report = events(f"{command} {options} {outputs}")[-1]
+                bucket.download("companions/bucket")
+                copies = [Path(name.replace(bucket.url, "companions/bucket")) for name in names]
+                runs.append({"report": report, "digests": [corpus.digest_of_file(copy) for copy in copies]})
+                shutil.rmtree("companions/bucket", ignore_errors=True)
+            maps[names[0]] = {"names": names, "runs": runs, "listed": [events(f"versions {name}") for name in names]}
+        bucket.download("companions/bucket")
+    return {"command": command, "maps": maps}
+
+
+def write_many_files(folder: Path) -> None:
+    """The same logits as a Zarr whose manifest has two parts that are blobs, and as a mosaic. Both lack some files."""
+    import zarr
+
+    random = np.random.default_rng(3)
+    truth = random.integers(3, size=(12, 70)).repeat(16, 0).repeat(16, 1)
+    logits = (8 * (truth == np.arange(3)[:, None, None]) + random.integers(-6, 7, (3, *truth.shape))) / 4
+    logits[:, :64, :160] = np.nan
+    layout = {"chunks": (3, 8, 8), "fill_value": np.nan, "dimension_names": ["band", "y", "x"]}
+    zarr.create_array(folder / "scores.zarr", data=logits.astype(np.float16), compressors=None, **layout)
+    (folder / "pieces").mkdir()
+    for top, left in itertools.product(range(0, 192, 64), range(0, 1120, 160)):
+        where = {"crs": "EPSG:32633", "transform": rasterio.Affine(1, 0, 500000 + left, 0, -1, 4100000 - top)}
+        if top or left:
+            path = folder / f"pieces/{top}-{left}.tif"
+            with rasterio.open(path, "w", "GTiff", 160, 64, 3, dtype="float32", compress="deflate", **where) as file:
+                file.write(logits[:, top : top + 64, left : left + 160])
+    # An archive keeps whole seconds.
+    for path in folder.rglob("*"):
+        os.utime(path, (10**9, 10**9))
+
+
+def manifests() -> Any:
+    """Jobs and maps whose inputs have many files: on a disk under `--state`, and in the store of a cluster."""
+    it, inputs = Cluster("manifests"), Path("manifests/bucket/inputs")
+    inputs.mkdir(parents=True)
+    write_many_files(inputs)
+    models, alone, commands = {"zarr": "scores.zarr", "mosaic": "pieces/*.tif"}, {}, {}
+    for name, model in models.items():
+        line = f"label {inputs}/{model} --scores logits --tile 64"
+        outputs = f"--state manifests/{name}-state --confidence manifests/{name}-confidence.tif"
+        alone[name] = {"command": line} | written(f"{line} {outputs}", f"manifests/{name}.tif")
+    with stores.s3("manifests") as bucket:
+        os.environ.update(bucket.env())
+        bucket.upload("manifests/bucket")
+        roots = f"--allow-read {bucket.url}/inputs --allow-write {bucket.url}/maps"
+        with it.up(f"--nodes 3 --store {bucket.url}/cluster {roots}"):
+            begin(it)
+            for name, model in models.items():
+                line = f"label {bucket.url}/inputs/{model} --scores logits --tile 64 -o {bucket.url}/maps/{name}.tif"
+                it.finish(name, commands.setdefault(name, line), "user")
+            expected = it.contents() | {"commands": commands, "alone": alone}
+        for prefix in ("cluster", "maps"):
+            bucket.download("manifests/bucket", prefix)
+    return expected
+
+
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
     parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
-        RELEASE, [own_etcd, versions, updates, holes, parents, store]
+        RELEASE, [own_etcd, versions, updates, holes, parents, store, companions, manifests]
     )
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)

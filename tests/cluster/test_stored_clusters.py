@@ -149,6 +149,21 @@ def test_a_cluster_with_a_store_serves_its_results_and_updates_its_map(unpack, t
     assert not any(done["update"]["changed_pixels"] for done in updates)
 
 
+@pytest.mark.parametrize("release", corpus.having("manifests"))
+def test_a_cluster_whose_jobs_have_manifests_serves_their_results_and_updates_their_maps(unpack, tmp_path, monkeypatch):
+    cluster = unpack("manifests")
+    with stores.s3("manifests") as bucket:
+        bucket.upload(tmp_path / "manifests/bucket")
+        for name, value in bucket.env().items():
+            monkeypatch.setenv(name, value)
+        cluster.up().check_all()
+        for name, command in cluster.expected["commands"].items():
+            done = jobs.events_of(jobs.output_of(cluster.run_as("user", *command.split(), "--update")))[-1]
+            assert (done["update"]["parent"], done["update"]["changed_pixels"]) == (1, 0)
+            assert done["update"]["parent_digest"] == cluster.expected["jobs"][name]["report"]["digest"]
+        cluster.down()
+
+
 @pytest.mark.parametrize("release", ["0.3.0"])
 def test_the_rivals_and_the_spare_of_a_merged_cluster_keep_their_ids_and_results(unpack):
     cluster = unpack("merged").up("--reset-roots")

@@ -36,13 +36,16 @@ export class Actions {
     if (job.job !== this.#job?.job) this.parts.outcome.textContent = "";
     if (job.job !== this.#job?.job || !mayCancel) this.#askToConfirm(false);
     this.#job = job;
-    this.parts.cancelling.hidden = !mayCancel;
+    this.parts.cancel.hidden = !mayCancel;
     this.parts.download.hidden = !(job.goal === "label" && hasMap(job) && job.saved_round > 0);
   }
 
+  // The button stays where it is, and the question opens below it, so that a second click cannot answer it.
   #askToConfirm(isAsked) {
-    this.parts.cancel.hidden = isAsked;
-    this.parts.confirm.hidden = this.parts.keep.hidden = !isAsked;
+    this.parts.cancel.disabled = isAsked;
+    this.parts.cancelling.hidden = !isAsked;
+    this.parts.question.textContent = isAsked ? `Cancel job ${this.#job.job.slice(0, 8)} of ${this.#job.user}?` : "";
+    if (isAsked) this.parts.keep.focus();
   }
 
   async #attempt(action) {

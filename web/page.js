@@ -1,4 +1,5 @@
-// Asks the node how things stand once a second, and shows one job: the one in the address, or else the first.
+// Asks the node how things stand once a second, and shows one job: the one in the address, or else the one that
+// came first in the list. Only the user changes which job that is, since its Cancel button comes with it.
 
 import { Actions, logIn, logOut } from "./actions.js";
 import { followRounds, get, sleep } from "./api.js";
@@ -8,6 +9,8 @@ import { Progress } from "./progress.js";
 import { about, inOrder, showFigures, showJobs, showMachines } from "./tables.js";
 
 const POLL_MILLISECONDS = 1000;
+// As many as the list shows of a job's id.
+const ID_DIGITS_MIN = 8;
 
 const part = (id) => document.getElementById(id);
 const charts = new Charts(part("charts"));
@@ -27,12 +30,14 @@ const atlas = new Atlas({
   tiles: part("tiles"),
   tileLegend: part("tile-legend"),
 });
-const buttons = ["cancelling", "cancel", "confirm", "keep", "download", "outcome"].map((id) => [id, part(id)]);
+const buttons = ["cancelling", "question", "cancel", "confirm", "keep", "download", "outcome"].map((id) => [id, part(id)]);
 const actions = new Actions(Object.fromEntries(buttons), atlas);
 const progress = new Progress();
 let jobs = [];
 let me = null;
 let followed = null;
+// The id of the job to show while the address names none.
+let defaultId = null;
 
 function passesFilter(job) {
   const text = [job.job, job.name, job.user, job.model].join(" ").toLowerCase();
@@ -42,11 +47,21 @@ function passesFilter(job) {
   return words.every((word) => text.includes(word)) && isInState && (!part("mine").checked || job.user === me.name);
 }
 
+function whyAbsent(id, matches) {
+  if (matches.length > 1) return `Several jobs begin with ${id}. Choose one from the list.`;
+  return `You can see no job ${id}. It may have been forgotten, or its owner may not have shared it with you.`;
+}
+
 async function showJob() {
   const listed = jobs.filter(passesFilter);
-  const job = jobs.find((job) => `#${job.job}` === location.hash) ?? inOrder(listed)[0];
+  defaultId ??= inOrder(listed)[0]?.job;
+  const id = location.hash.slice(1).toLowerCase() || defaultId;
+  const matches = id?.length >= ID_DIGITS_MIN ? jobs.filter((job) => job.job.startsWith(id)) : [];
+  const job = matches.length === 1 ? matches[0] : null;
   showJobs(part("jobs"), listed, job?.job);
   part("job").hidden = !job;
+  part("absent").hidden = Boolean(job) || !id;
+  part("absent").textContent = part("absent").hidden ? "" : whyAbsent(id, matches);
   if (!job) return;
   if (job.job !== followed?.job) {
     followed?.stop.abort();
@@ -134,7 +149,10 @@ part("login").onsubmit = async (event) => {
   refreshOrSayWhy();
 };
 part("leave").onclick = () => logOut().then(() => location.reload());
-part("filter").oninput = showJob;
+part("filter").oninput = () => {
+  if (!jobs.some((job) => job.job === defaultId && passesFilter(job))) defaultId = null;
+  showJob();
+};
 part("log").ontoggle = showLog;
 window.onhashchange = showJob;
 

@@ -15,8 +15,10 @@ import numpy as np
 from ._chunks import Array, Window
 from ._errors import BadInput
 from ._ground import library
-from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Legend, Map, new_layer
+from ._legends import Legend
+from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Map, new_layer
 from ._polygons import Features, Place
+from ._reprojection import brought
 
 # A 95% interval is so many standard errors to either side.
 ERRORS_95 = 1.96
@@ -33,7 +35,7 @@ def tally(source: Map, with_areas: bool = False) -> tuple[Array, Array]:
     for part, codes in source.windows():
         pixels += np.bincount(codes.ravel(), minlength=CODES)
         if varies:
-            areas += np.bincount(codes.ravel(), source.ground.areas(part).ravel(), CODES)
+            areas += np.bincount(codes.ravel(), source.ground.areas(part, codes != NO_DATA).ravel(), CODES)
     pixels[NO_DATA] = 0
     return pixels, areas if varies or not with_areas else pixels * (source.ground.pixel_area or 0)
 
@@ -54,7 +56,7 @@ def areas(
     `producers_accuracy`. The whole gets `accuracy` and `margin_accuracy`.
     """
     source = Map(labels, legend)
-    points = Points(source, Features(reference, field, layer, legend or source.legend())) if reference else None
+    points = Points(source, Features(reference, field, layer, source.codebook)) if reference else None
     has_areas = bool(source.ground.crs)
     pixels, square_metres = tally(source, has_areas)
     codes = sorted({*source.names, *np.flatnonzero(pixels).tolist(), *(points.true.tolist() if points else ())})
@@ -80,18 +82,24 @@ class Points:
         for index in np.flatnonzero(~np.isin(self.true, [*source.names]))[:1].tolist() if source.names else ():
             fix = "give it its likeliest class, since to leave it out would bias the estimate"
             raise features.error(index, f"has {features.values[index]!r}, which is a group of classes", fix)
-        self.mapped, self.hectares = np.zeros_like(self.true), np.ones(len(self.true))
-        for index, shape in enumerate(ground.brought(features.shapes, features.crs)):
-            if shape is not None and shapely.get_num_coordinates(shape) != 1:
-                raise features.error(index, "is not one point", "give points, such as `seamline sample` draws")
-            place = (-1, -1) if shape is None else ~ground.transform @ tuple(shapely.get_coordinates(shape)[0])
-            pixel = Window(math.floor(place[1]), math.floor(place[0]), 1, 1)
-            is_inside = 0 <= pixel.top < ground.height and 0 <= pixel.left < ground.width
-            self.mapped[index] = source.read(pixel).item() if is_inside else NO_DATA
-            if self.mapped[index] == NO_DATA:
-                raise features.error(index, f"lies where {source.name} has no class", "draw the points on this map")
-            if ground.crs:
-                self.hectares[index] = ground.areas(pixel).item() / SQUARE_METRES_PER_HECTARE
+        for index in np.flatnonzero(shapely.get_num_coordinates(features.shapes) != 1)[:1].tolist():
+            raise features.error(index, "is not one point", "give points, such as `seamline sample` draws")
+        points = shapely.points(shapely.get_coordinates(features.shapes))
+        # On the date line, a point has two places.
+        places, owners = shapely.get_coordinates(brought(points, features.crs, ground), return_index=True)
+        pixels = np.floor(~ground.transform @ tuple(places.T)).T
+        is_inside = ((pixels >= 0) & (pixels < (ground.width, ground.height))).all(axis=1)
+        self.mapped, centres = np.full_like(self.true, NO_DATA), np.zeros((len(points), 2))
+        for index, (column, row) in zip(owners[is_inside], pixels[is_inside].astype(int).tolist(), strict=True):
+            self.mapped[index], centres[index] = (
+                source.read(Window(row, column, 1, 1)).item(),
+                (column + 0.5, row + 0.5),
+            )
+        for index in np.flatnonzero(self.mapped == NO_DATA)[:1].tolist():
+            raise features.error(index, f"lies where {source.name} has no class", "draw the points on this map")
+        self.hectares = np.ones(len(points))
+        if ground.crs:
+            self.hectares *= (ground.pixel_area or ground.areas_at(*centres.T)) / SQUARE_METRES_PER_HECTARE
 
     def estimate(self, pixels: Array, classes: list[dict[str, Any]]) -> dict[str, Any]:
         """Adds to each class, and gives what holds for the whole."""

@@ -13,10 +13,11 @@ from . import _native
 from ._areas import areas, sample
 from ._drawn import Drawing, area_in, check_area_options
 from ._errors import BadInput, Error
+from ._legends import legend_in
 from ._maps import Map
 from ._min_area import in_pixels
 from ._outlines import polygons
-from ._polygons import is_polygons, legend_in, rasterize
+from ._polygons import is_polygons, rasterize
 from ._predict import predict
 
 LEGEND_HELP = "the classes' names [default: those in the map]"
@@ -179,7 +180,7 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
         # From the last, as `swap` goes, since one file may be the truth of several maps.
         for labels, truth in reversed(list(zip(operands[::2], operands[1::2], strict=False))):
             if is_polygons(truth):
-                swap(truth, Drawing(own.field, own.layer, legend or Map(labels).legend(), *how).raster(truth, labels))
+                swap(truth, Drawing(own.field, own.layer, legend or Map(labels).codebook, *how).raster(truth, labels))
     elif command == "learn":
         if not own.annotations:
             if is_polygons(own.validate):

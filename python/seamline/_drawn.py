@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
+import itertools
 import os
 import shutil
 import tempfile
@@ -21,9 +22,11 @@ import numpy as np
 
 from . import _native
 from ._errors import BadInput
-from ._ground import library, single_parts
-from ._maps import Legend
+from ._ground import library
+from ._layers import is_url
+from ._legends import Codebook, Legend
 from ._polygons import ENDINGS, Features, is_polygons
+from ._shapes import single_parts
 
 # What no command has used for so long is deleted.
 KEPT_SECONDS = 30 * 24 * 3600
@@ -36,7 +39,7 @@ class Drawing:
 
     field: str = "class"
     layer: str | None = None
-    legend: Legend | None = None
+    legend: Legend | Codebook | None = None
     line_width: str | None = None
     smallest_on_top: bool = False
     trust_input: bool = False
@@ -49,7 +52,7 @@ class Drawing:
     def features(self, drawn: str | Path, like: str | Path) -> Features:
         """Without a legend, the bands of a network's scores may name the classes."""
         names = _native.Reader(os.fspath(like)).band_names if self.has_scores and not self.legend else []
-        legend = {"classes": [{"name": name} for name in names]} if len(names) > 1 else self.legend
+        legend = Codebook(tuple(zip(names, itertools.count()))) if len(names) > 1 else self.legend
         return Features(drawn, self.field, self.layer, legend, self.line_width)
 
     def burnt(self, features: Features, like: str | Path) -> Path:
@@ -60,7 +63,7 @@ class Drawing:
         def make(folder: Path) -> None:
             features.burn(like, folder / "drawn.tif", self.smallest_on_top, self.trust_input)
 
-        return kept(Path(features.name), key, make) / "drawn.tif"
+        return kept(features.name, key, make) / "drawn.tif"
 
     def scenes(self, folder: str) -> str | Path:
         """A folder of scenes like this one, in which all annotations are rasters."""
@@ -122,10 +125,11 @@ def linked(beside: Path, links: dict[Path, Any]) -> Path:
     return kept(beside, sorted(targets.items()), make)
 
 
-def kept(beside: Path, key: Any, make: Callable[[Path], None]) -> Path:
-    """The folder that `make` fills, which is made only once for a key. Where a file's folder is read-only, it is in the cache."""
+def kept(file: str | Path, key: Any, make: Callable[[Path], None]) -> Path:
+    """The folder that `make` fills, which is made only once for a key. For a URL or a read-only folder, it is in the cache."""
+    beside, is_far = Path(file), is_url(os.fspath(file))
     home = beside.absolute().parent / ".seamline-drawn"
-    if not os.access(home if home.exists() else home.parent, os.W_OK):
+    if is_far or not os.access(home if home.exists() else home.parent, os.W_OK):
         home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "seamline-drawn")
     home.mkdir(parents=True, exist_ok=True)
     with contextlib.suppress(OSError):
@@ -139,9 +143,10 @@ def kept(beside: Path, key: Any, make: Callable[[Path], None]) -> Path:
             with contextlib.suppress(OSError):
                 draft.rename(folder)
     with contextlib.suppress(OSError):
-        # Whoever may read the file may read this.
-        readers = beside.stat().st_mode & (0o044 if folder.stat().st_gid == beside.stat().st_gid else 0o004)
-        folder.chmod(0o700 | readers | readers >> 2)
+        if not is_far:
+            # Whoever may read the file may read this.
+            readers = beside.stat().st_mode & (0o044 if folder.stat().st_gid == beside.stat().st_gid else 0o004)
+            folder.chmod(0o700 | readers | readers >> 2)
         os.utime(folder)
         for old in [it for it in home.iterdir() if it.stat().st_mtime < time.time() - KEPT_SECONDS]:
             shutil.rmtree(old, ignore_errors=True)

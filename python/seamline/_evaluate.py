@@ -5,13 +5,15 @@ from __future__ import annotations
 import json
 import os
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 from numpy.typing import ArrayLike
 
 from . import _native
-from ._maps import Legend, Map
-from ._models import Stage, as_json
+from ._documents import as_json
+from ._legends import Legend
+from ._maps import Map
+from ._models import Stage
 from ._polygons import Features, Place, is_polygons
 
 
@@ -35,7 +37,7 @@ def evaluate(
     with Stage() as stage:
         name = stage.raster(labels, "labels")
         if is_polygons(truth):
-            features = Features(str(truth), field, layer, legend or Map(name).legend(), line_width)
+            features = Features(os.fspath(cast(Place, truth)), field, layer, legend or Map(name).codebook, line_width)
             features.burn(name, truth := stage.path(".tif", "truth"), smallest_on_top, trust_input)
         if isinstance(legend, Mapping):
             (file := stage.path(".json", "legend")).write_text(as_json(legend, "legend"))

@@ -30,11 +30,9 @@ def counted(members: list[tuple[str, Any]]) -> Points:
     return Points(sum(held(value) for key, value in members if key.lower() in HOLDERS) or own)
 
 
-def check_all_was_read(name: str, points: int) -> None:
+def check_all_was_read(path: Path, name: str, points: int) -> None:
     """Refuses a GeoJSON file that has more than so many points."""
-    if not name.lower().endswith((".geojson", ".json")) or not Path(name).is_file():
-        return
-    text = Path(name).read_text("utf-8-sig", "replace")
+    text = path.read_text("utf-8-sig", "replace")
     decoder, written, end = json.JSONDecoder(object_pairs_hook=counted, strict=False), 0, 0
     try:
         while (gap := BETWEEN_DOCUMENTS.match(text, end)) and gap.end() < len(text):

@@ -10,17 +10,22 @@ from typing import Any
 import numpy as np
 
 from . import _native
-from ._chunks import Array, Window
+from ._chunks import Array, Window, windows
 from ._errors import BadInput
 
 # A projection's own areas are used if they are this close to those on the ground, as UTM's are and Mercator's are not.
 AREA_TOLERANCE = 0.01
-# The areas of a window's pixels are interpolated between so many places each way.
+# The areas of a window's pixels are interpolated between so many places each way, if every other one of those gives
+# the rest to within this share. The error is then a quarter of that.
 LATTICE = 33
-# A straight edge is bent by a change of CRS. It gets a vertex every so many pixels first.
-VERTEX_PITCH = 64
-GEOCENTRIC = "EPSG:4978"
+LATTICE_TOLERANCE = 2e-4
+# A pixel's shape is that of the ground so many pixels from its centre, or a metre if that is more.
+PROBE_PIXELS = 1 / 32
+# Within a larger pixel than this the scale varies, so it is taken at several places.
+COARSE_METRES = 100_000
 EARTH_RADIUS = 6_371_000
+# A line is widened in pieces, along each of which the map's scale changes by no more than this share.
+SCALE_TOLERANCE = 0.01
 
 
 def library(name: str) -> Any:
@@ -51,59 +56,100 @@ class Ground:
         corners = [(0, 0), (self.width, 0), (self.width, self.height), (0, self.height)]
         return library("shapely").Polygon([self.transform @ corner for corner in corners])
 
+    def pixel_side(self) -> float:
+        return float(abs(self.transform.determinant) ** 0.5)
+
+    @cached_property
+    def globe(self) -> Globe:
+        return Globe(self.crs)
+
     def sides(self, columns: Any, rows: Any) -> tuple[Array, Array]:
         """The steps to the next column and to the next row at these places, as vectors in space, in metres."""
-        to_space = library("pyproj").Transformer.from_crs(self.crs, GEOCENTRIC, always_xy=True)
+        probe = min(0.5, max(PROBE_PIXELS, 1 / (self.pixel_side() * metres_in(self.globe.crs))))
 
-        def at(across: float, down: float) -> Any:
-            x, y = self.transform @ (np.asarray(columns) + across, np.asarray(rows) + down)
-            return np.stack(to_space.transform(x, y, np.zeros_like(x)), -1)
+        def at(across: float, down: float) -> Array:
+            return self.globe.in_space(*self.transform @ (np.asarray(columns) + across, np.asarray(rows) + down))
 
+        def side(across: float, down: float) -> Array:
+            before, after = at(-across, -down), at(across, down)
+            if not np.isnan(step := after - before).any():
+                return np.asarray(step / (2 * probe))
+            # At the edge of the world, only one of the two is on the ground.
+            here = at(0, 0)
+            half = np.where(np.isnan(after), here - before, after - here)
+            return np.where(np.isnan(step), half, step / 2) / probe
+
+        return side(probe, 0), side(0, probe)
+
+    def is_ground(self, columns: Array, rows: Array) -> Array:
+        """Beyond the edge of its world a projection shows nothing, or ground that the grid may have elsewhere too."""
+        x, y = self.transform @ (columns, rows)
+        if not self.globe.crs.is_projected:
+            return np.asarray(np.isfinite(self.globe.in_space(x, y)).all(axis=-1))
         with np.errstate(invalid="ignore"):
-            return at(0.5, 0) - at(-0.5, 0), at(0, 0.5) - at(0, -0.5)
+            twin = np.array(~self.transform @ self.globe.returned(x, y, runs_on=False))
+            found: Array = np.hypot(*(twin - (columns, rows))) < 0.5
+            is_new = ~found & ~((twin >= 0).all(axis=0) & (twin[0] <= self.width) & (twin[1] <= self.height))
+            is_new &= np.isfinite(twin).all(axis=0)
+            further = np.array(self.globe.returned(x[is_new], y[is_new], runs_on=True))
+            found[is_new] = np.hypot(*(further - (x[is_new], y[is_new]))) < self.pixel_side() / 2
+        return found
 
-    def _lattice_areas(self, part: Window) -> Array:
+    def areas_at(self, columns: Array, rows: Array) -> Array:
+        """Of pixels with these centres, in square metres. One that is not on the ground has none."""
+        areas, is_ground = np.zeros(np.shape(columns)), self.is_ground(columns, rows)
+        is_coarse = self.pixel_side() * metres_in(self.globe.crs) > COARSE_METRES
+        offsets = (np.arange(4) - 1.5) / 4 if is_coarse else np.zeros(1)
+        x, y = (it.ravel() for it in np.meshgrid(offsets, offsets))
+        samples = np.linalg.norm(
+            np.cross(*self.sides(columns[is_ground, None] + x, rows[is_ground, None] + y)), axis=-1
+        )
+        areas[is_ground] = np.nansum(samples, axis=-1) / np.maximum(1, np.isfinite(samples).sum(axis=-1))
+        return areas
+
+    def lattice_areas(self, part: Window) -> Array:
         columns = np.linspace(part.left + 0.5, part.left + part.width - 0.5, LATTICE)
         rows = np.linspace(part.top + 0.5, part.top + part.height - 0.5, LATTICE)
-        across, down = self.sides(*np.meshgrid(columns, rows))
-        with np.errstate(invalid="ignore"):
-            areas: Array = np.nan_to_num(np.linalg.norm(np.cross(across, down), axis=-1), posinf=0)
-        return areas
+        return self.areas_at(*np.meshgrid(columns, rows))
+
+    def own_area(self, real: Array) -> float | None:
+        """A pixel's square metres in its projection, if those are about each of these `real` ones."""
+        if self.globe.crs.is_geographic:
+            return None
+        area = float(abs(self.transform.determinant) * metres_in(self.globe.crs) ** 2)
+        return area if (abs(real / area - 1) <= AREA_TOLERANCE).all() else None
 
     @cached_property
     def pixel_area(self) -> float | None:
         """In square metres, if all pixels have about the same."""
-        crs = library("pyproj").CRS(self.crs)
-        if crs.is_geographic:
-            return None
-        area = float(abs(self.transform.determinant) * crs.axis_info[0].unit_conversion_factor ** 2)
-        if crs.is_engineering:
-            return area
-        real = self._lattice_areas(Window(0, 0, self.height, self.width))
-        return area if (abs(real / area - 1) <= AREA_TOLERANCE).all() else None
+        return self.own_area(self.lattice_areas(Window(0, 0, self.height, self.width)))
 
     def least_pixel_area(self) -> float:
         """In square metres, for a grid whose pixels do not differ too much."""
         if not self.crs:
             raise BadInput(f"{self.name} has no CRS, so the size of its pixels is not known; give the area in pixels")
-        if self.pixel_area is not None:
-            return self.pixel_area
-        areas = self._lattice_areas(Window(0, 0, self.height, self.width))
+        areas = self.lattice_areas(Window(0, 0, self.height, self.width))
+        if own := self.own_area(areas[areas > 0]):
+            return own
         if not areas.max() < 2 * areas.min():
             raise BadInput(f"some pixels of {self.name} are over twice as large as others; give the area in pixels")
         return float(areas.min())
 
-    def areas(self, part: Window) -> Array:
-        """Of each pixel of a window, in square metres. The grid must have a CRS."""
+    def areas(self, part: Window, is_wanted: Array) -> Array:
+        """Of each wanted pixel of a window, in square metres. The grid must have a CRS."""
         if self.pixel_area is not None:
-            return np.broadcast_to(self.pixel_area, (part.height, part.width))
-
-        def weights(count: int) -> Array:
-            places = np.linspace(0, LATTICE - 1, count)
-            spread: Array = np.maximum(0, 1 - abs(places[:, None] - np.arange(LATTICE)))
-            return spread
-
-        areas: Array = weights(part.height) @ self._lattice_areas(part) @ weights(part.width).T
+            return np.broadcast_to(self.pixel_area, is_wanted.shape)
+        areas = np.zeros(is_wanted.shape)
+        if np.count_nonzero(is_wanted) <= 4 * LATTICE**2:
+            rows, columns = np.nonzero(is_wanted)
+            areas[rows, columns] = self.areas_at(part.left + columns + 0.5, part.top + rows + 0.5)
+            return areas
+        known = self.lattice_areas(part)
+        if (abs(spread(known[::2, ::2], known.shape) - known) < LATTICE_TOLERANCE * known).all():
+            return spread(known, is_wanted.shape)
+        for quarter in windows(part.height, part.width, -(-part.height // 2), -(-part.width // 2)):
+            placed = Window(part.top + quarter.top, part.left + quarter.left, quarter.height, quarter.width)
+            areas[quarter.slices] = self.areas(placed, is_wanted[quarter.slices])
         return areas
 
     def check_can_place(self, name: str, shapes: Array, crs: str | None, is_crs_chosen: bool) -> None:
@@ -119,84 +165,72 @@ class Ground:
             fix = "give a file or an xarray that has one, or if it is drawn in pixels, say trust_input=True"
             raise BadInput(f"{name} is in {theirs.name}, and {self.name} has no georeference; {fix}")
 
-    def brought(self, shapes: Array, crs: str | None, margin: float = 0) -> Array:
-        """Shapes of some CRS in this grid's. What lies over `margin` metres outside may be cut off, or become None."""
-        pyproj = library("pyproj")
-        if not (crs and self.crs and len(shapes)):
-            return shapes
-        source, own = pyproj.CRS(crs), pyproj.CRS(self.crs)
-        is_same = source.equals(own, ignore_axis_order=True)
-        try:
-            moved = shapes if is_same else self._projected(shapes, source, own, margin)
-        except pyproj.exceptions.ProjError:
-            raise BadInput(f"nothing leads from {source.name} to the CRS of {self.name}; draw in that") from None
-        moved = wrapped(moved, self.outline(), turn_of(own)) if own.is_geographic else moved
-        if not is_same:
-            self._check_nothing_is_lost(shapes, moved, source)
-        return moved
-
-    def _projected(self, shapes: Array, source: Any, own: Any, margin: float) -> Array:
-        """Far from its middle a projection folds over or ends, so the shapes are cut to this grid's surroundings first."""
-        shapely, transformer = library("shapely"), library("pyproj").Transformer.from_crs
-        plain, over = (transformer(source, own, always_xy=True, force_over=it) for it in (False, True))
-        # Longitudes may run on past the date line, where projected coordinates begin anew.
-        places = self._lattice(over if source.is_geographic else plain)
-        there = next((it for it in (over, plain) if self._returns(it, places).all()), None)
-        if there:
-            near = surroundings(places, source, margin)
-            shapes = cut(wrapped(shapes, near, turn_of(source)) if source.is_geographic else shapes, near)
-        there = there or (over if own.is_geographic else plain)
-        with np.errstate(invalid="ignore"):
-            steps = np.hypot(*np.diff(places)) * (LATTICE - 1) / self.width
-        pitch = min(steps[np.isfinite(steps)], default=0) * min(VERTEX_PITCH, max(self.height, self.width) / LATTICE)
-        # However small the pixels, no shape gets more than some thousand further vertices.
-        pitches = np.fmax(pitch, shapely.length(shapes) / 4096)
-        bent = shapely.segmentize(shapes, np.where(pitches > 0, pitches, 1))
-        points, owners = shapely.get_coordinates(bent, return_index=True)
-        points = np.column_stack(there.transform(*points.T))
-        is_shown = np.isfinite(points).all(axis=1)
-        if np.isin(owners[~is_shown], owners[is_shown]).any():
-            raise BadInput(f"a feature reaches beyond what the CRS of {self.name} can show; clip it to that raster")
-        moved: Array = shapely.set_coordinates(bent, np.where(is_shown[:, None], points, 0))
-        moved[owners[~is_shown]] = None
-        return moved
-
-    def _lattice(self, there: Any = None) -> Array:
-        """The x and y of some places all over this grid, in its own CRS or in that from which `there` leads to it."""
-        x, y = self.transform @ tuple(np.meshgrid(*(np.linspace(0, it, LATTICE) for it in (self.width, self.height))))
-        return np.array(there.transform(x, y, direction="INVERSE") if there else (x, y))
-
-    def _returns(self, there: Any, places: Array) -> Any:
-        """Whether each place of the lattice comes back to within a pixel of where it was."""
-        with np.errstate(invalid="ignore"):
-            return np.hypot(*(np.array(there.transform(*places)) - self._lattice())) < self.pixel_side()
-
-    def pixel_side(self) -> float:
-        return float(abs(self.transform.determinant) ** 0.5)
-
-    def _check_nothing_is_lost(self, shapes: Array, moved: Array, source: Any) -> None:
-        """Each place of the lattice that a polygon covers in its own CRS must still be covered."""
-        shapely, there = library("shapely"), library("pyproj").Transformer.from_crs(source, self.crs, always_xy=True)
-        places = self._lattice(there)
-        theirs, ours = (shapely.points(*it[:, self._returns(there, places)]) for it in (places, self._lattice()))
-        parts, owners = single_parts(shapes)
-        covering, covered = shapely.STRtree(theirs).query(parts, "intersects")
-        slack = self.pixel_side() * (2 + max(self.height, self.width) / 1000)
-        shapely.prepare(moved[owners[covering]])
-        if not shapely.dwithin(moved[owners[covering]], ours[covered], slack).all():
-            raise BadInput(f"a feature cannot be brought into the CRS of {self.name}; reproject and clip it first")
-
     def widened(self, shape: Any, width: float) -> Any:
-        """A line or a point with a width in metres, or without a CRS in the grid's own units."""
+        """Lines or points with a width in metres, or without a CRS in the grid's own units."""
+        shapely = library("shapely")
         if not self.crs:
             return shape.buffer(width / 2, cap_style="flat" if shape.length else "round")
+        if shapely.get_type_id(shape) >= shapely.GeometryType.MULTIPOINT:
+            return shapely.union_all([self.widened(part, width) for part in shape.geoms])
+        middle = shape.interpolate(0.5, normalized=True) if shape.length else shape.centroid
+        columns, rows = ~self.transform @ tuple(shapely.get_coordinates([middle, shape]).T)
+        sides = np.stack(self.sides(columns, rows), axis=-1)
+        sides = sides[np.isfinite(sides).all(axis=(1, 2))]
+        if not len(sides):
+            return shape
         # In this frame a step of 1 is a metre, in any direction.
-        across, down = self.sides(*(~self.transform @ shape.centroid.coords[0]))
-        to_metres = np.linalg.qr(np.column_stack([across, down]), "r") @ np.reshape(~self.transform, (3, 3))[:2, :2]
-        shapely = library("shapely")
+        to_metres = np.linalg.qr(sides[0], "r") @ np.reshape(~self.transform, (3, 3))[:2, :2]
         level = shapely.transform(shape, lambda points: points @ to_metres.T)
+        scales = np.linalg.svd(sides @ np.linalg.pinv(np.linalg.qr(sides[0], "r")), compute_uv=False)
+        if (abs(scales - 1) > SCALE_TOLERANCE).any() and level.length > 2 * width and shape.length > self.pixel_side():
+            halves = [library("shapely.ops").substring(shape, at, at + 0.5, normalized=True) for at in (0, 0.5)]
+            return shapely.union_all([self.widened(piece, width) for piece in (*halves, middle)])
         wide = level.buffer(width / 2, cap_style="flat" if shape.length else "round")
-        return shapely.transform(wide, lambda points: points @ np.linalg.inv(to_metres).T)
+        return shapely.transform(wide, lambda points: points @ np.linalg.pinv(to_metres).T)
+
+
+class Globe:
+    """The way from a CRS onto its ellipsoid. It has no change of datum, which would jump from country to country."""
+
+    def __init__(self, crs: str | None) -> None:
+        pyproj = library("pyproj")
+        self.crs = pyproj.CRS(crs)
+        self.base = base_of(self.crs)
+        if self.base:
+            self.ways = [
+                pyproj.Transformer.from_crs(self.crs, self.base, always_xy=True, force_over=it) for it in (False, True)
+            ]
+            ellipsoid = self.base.ellipsoid
+            # Latitudes on a sphere of the Earth's size are in fact those of WGS 84, as in MODIS and in weather models.
+            if not ellipsoid.inverse_flattening and abs(ellipsoid.semi_major_metre / EARTH_RADIUS - 1) < 0.01:
+                ellipsoid = pyproj.CRS("EPSG:4326").ellipsoid
+            self.radius = ellipsoid.semi_major_metre
+            self.squash = (ellipsoid.semi_minor_metre / self.radius) ** 2
+
+    def returned(self, x: Array, y: Array, runs_on: bool) -> Any:
+        """Where places come back to from the globe. If it `runs_on`, longitudes continue past the date line."""
+        way = self.ways[runs_on]
+        return way.transform(*way.transform(x, y), direction="INVERSE")
+
+    def in_space(self, x: Array, y: Array) -> Array:
+        """Geocentric coordinates in metres, which are NaN where there is no ground. A local CRS is a plane."""
+        if not self.base:
+            return np.stack([it * metres_in(self.crs) for it in (x, y, np.zeros_like(x))], axis=-1)
+        longitude, latitude = np.array(self.ways[False].transform(x, y)) * (2 * np.pi / turn_of(self.base))
+        with np.errstate(invalid="ignore"):
+            latitude = np.where(abs(latitude) <= np.pi / 2 + 1e-12, latitude + 0 * longitude, np.nan)
+            normal = self.radius / np.sqrt(1 - (1 - self.squash) * np.sin(latitude) ** 2)
+            ring = normal * np.cos(latitude)
+            axes = ring * np.cos(longitude), ring * np.sin(longitude), self.squash * normal * np.sin(latitude)
+        return np.stack(axes, axis=-1)
+
+
+def base_of(crs: Any) -> Any:
+    """The CRS of true longitudes and latitudes that another rests on, if there is one."""
+    base = crs.geodetic_crs
+    while base and base.is_derived:
+        base = base.source_crs
+    return base
 
 
 def turn_of(crs: Any) -> float:
@@ -204,57 +238,16 @@ def turn_of(crs: Any) -> float:
     return float(round(2 * np.pi / crs.axis_info[0].unit_conversion_factor, 9))
 
 
-def padded(values: Array, spare: float) -> tuple[float, float]:
-    spare += np.ptp(values) / 8
-    return values.min() - spare, values.max() + spare
+def metres_in(crs: Any) -> float:
+    """Those in one of its units. An angle counts as along the equator."""
+    return float(crs.axis_info[0].unit_conversion_factor * (EARTH_RADIUS if crs.is_geographic else 1))
 
 
-def surroundings(places: Array, crs: Any, margin: float) -> Any:
-    """An area that holds these places with room to spare, and `margin` metres around them."""
-    shapely, x = library("shapely"), np.sort(places[0], axis=None)
-    # A projection may stretch a metre several times over.
-    metres = crs.axis_info[0].unit_conversion_factor * (EARTH_RADIUS if crs.is_geographic else 1)
-    spare, pole = 16 * margin / metres, turn_of(crs) / 4 if crs.is_geographic else np.inf
-    south, north = np.clip(padded(places[1], spare), -pole, pole)
-    # They may lie on both sides of the line at which the CRS cuts the globe.
-    sides = [padded(side, spare) for side in np.split(x, np.flatnonzero(np.diff(x) > np.ptp(x) / 2) + 1)]
-    return shapely.union_all([shapely.box(west, south, east, north) for west, east in sides])
-
-
-def single_parts(shapes: Any) -> tuple[Array, Array]:
-    """The polygons, lines and points in some shapes, and the index of the shape that each is from."""
-    shapely, owners = library("shapely"), np.arange(len(shapes))
-    while (shapely.get_type_id(shapes) >= shapely.GeometryType.MULTIPOINT).any():
-        shapes, wholes = shapely.get_parts(shapes, return_index=True)
-        owners = owners[wholes]
-    return np.asarray(shapes), owners
-
-
-def together(parts: list[Any]) -> Any:
-    return library("shapely").GeometryCollection(parts) if len(parts) > 1 else parts[0] if parts else None
-
-
-def wrapped(shapes: Array, area: Any, turn: float) -> Array:
-    """Shapes at those of their longitudes, a whole turn apart, at which they meet an area."""
-    shapely, shapes = library("shapely"), shapes.copy()
-    copies = np.array([shapely.transform(shapes, lambda it, east=east: it + (east, 0)) for east in (0, -turn, turn)])
-    meets = shapely.intersects(shapely.envelope(copies), area)
-    for index in np.flatnonzero(meets[1:].any(axis=0)):
-        shapes[index] = together(copies[meets[:, index], index].tolist())
-    return shapes
-
-
-def cut(shapes: Array, area: Any) -> Array:
-    """What lies within an area of each shape, or None."""
-    shapely = library("shapely")
-    boxes = shapely.envelope(shapes)
-    inside: Array = np.where(shapely.intersects(area, boxes), shapes, np.array(None))
-    for index in np.flatnonzero(shapely.intersects(area, boxes) & ~shapely.covers(area, boxes)):
-        kept = []
-        for part in single_parts([shapes[index]])[0]:
-            pieces, _ = single_parts(shapely.intersection(single_parts([shapely.make_valid(part)])[0], area))
-            kept += [
-                it for it in pieces if shapely.get_dimensions(it) == shapely.get_dimensions(part) and not it.is_empty
-            ]
-        inside[index] = together(kept)
-    return inside
+def spread(known: Array, shape: tuple[int, ...]) -> Array:
+    """Values on an even lattice, interpolated onto another with the same corners."""
+    down, across = (
+        np.maximum(0, 1 - abs(np.linspace(0, knots - 1, count)[:, None] - np.arange(knots)))
+        for knots, count in zip(known.shape, shape, strict=True)
+    )
+    values: Array = down @ known @ across.T
+    return values

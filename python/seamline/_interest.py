@@ -12,7 +12,7 @@ from . import _native
 from ._chunks import Array, Window
 from ._drawn import area_in
 from ._errors import BadInput
-from ._ground import Ground, library, single_parts
+from ._ground import Ground, library
 from ._polygons import ENDINGS, UNLABELED, Canvas, is_polygons
 
 WINDOWS_AT_ONCE = 1 << 16
@@ -34,8 +34,7 @@ class Interest:
         if not is_polygons(path):
             raise BadInput(f"aoi= is no vector file; give one that ends in {', '.join(ENDINGS)}")
         area, ground = area_in(path, layer), Ground.of(image)
-        shapes = area.placed(ground, is_trusted=False)
-        shapes, _ = single_parts(shapes[~library("shapely").is_missing(shapes)])
+        shapes, _ = area.placed(ground, is_trusted=False)
         digest = f"{area.digest()[:16]} in {area.crs}"
         return cls(shapes, ground.transform, ground.height, ground.width, side, digest)
 

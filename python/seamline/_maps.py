@@ -7,7 +7,7 @@ import os
 import shutil
 import tempfile
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -17,14 +17,14 @@ from . import _native
 from ._chunks import Array, Window, windows
 from ._errors import BadInput
 from ._ground import Ground, library
-from ._polygons import Place, named_codes
+from ._layers import plainly_named
+from ._legends import Codebook, Legend
+from ._polygons import Place
 
 WINDOW_SIDE = 2048
 NO_DATA = 65535
 CODES = NO_DATA + 1
 SQUARE_METRES_PER_HECTARE = 10_000
-
-Legend = Place | Mapping[str, Any]
 
 
 class Map:
@@ -36,14 +36,13 @@ class Map:
         if self.reader.shape[0] != 1:
             raise BadInput(f"{self.name} has {self.reader.shape[0]} bands; give a map, which has one of class codes")
         self.ground = Ground.of(self.reader)
-        self.names = dict(self.reader.class_names())
+        self.codebook = Codebook.of(legend)
+        if self.codebook:
+            self.reader.check_codes([(code, name) for name, code in self.codebook.classes])
+        else:
+            self.codebook = Codebook(tuple((name, code) for code, name in self.reader.class_names()))
+        self.names = {code: name for name, code in self.codebook.classes}
         """Of its classes, by their codes, as far as they are known."""
-        if legend:
-            self.names = {code: name for name, code in named_codes(legend, has_groups=False)}
-            self.reader.check_codes([(code, str(name)) for code, name in self.names.items() if 0 <= code < CODES])
-
-    def legend(self) -> Legend | None:
-        return {"classes": [{"name": name, "value": code} for code, name in self.names.items()]} if self.names else None
 
     def read(self, part: Window, once: bool = False) -> Array:
         """The codes in a window. Where the classes are known and 255 is none of them, it means no data."""
@@ -63,6 +62,13 @@ class Map:
             yield part, self.read(part, once=True)
 
 
+def layer_name(stem: str) -> str:
+    """That of its file, unless a GeoPackage has no room for that: it reserves some beginnings, and is in UTF-8."""
+    name = os.fsencode(stem).decode("utf-8", "replace")
+    is_reserved = name.lower().startswith(("gpkg", "sqlite_", "rtree_", "layer_styles"))
+    return name if name[:1].isalnum() and not is_reserved else f"map {name}"
+
+
 @contextlib.contextmanager
 def new_layer(
     output: Place, overwrite: bool, crs: str | None, kind: str
@@ -79,12 +85,12 @@ def new_layer(
         scratch = tempfile.TemporaryDirectory(dir=path.parent, prefix=".seamline-")
     except OSError as error:
         raise BadInput(f"{output} cannot be written: {error.strerror}") from None
-    with scratch:
-        result = _native.NewFile(path, overwrite=overwrite)
-        draft = Path(scratch.name, path.name)
+    with scratch, plainly_named(scratch.name) as folder:
+        result, layer = _native.NewFile(path, overwrite=overwrite), layer_name(path.stem)
+        draft = folder / "draft.gpkg"
 
         def add(shapes: Array, fields: dict[str, Array]) -> None:
-            how: dict[str, Any] = {"geometry_type": kind, "crs": crs, "append": draft.exists(), "layer": path.stem}
+            how: dict[str, Any] = {"geometry_type": kind, "crs": crs, "append": draft.exists(), "layer": layer}
             # Older releases of QGIS warn of any later version.
             how["dataset_options"] = {} if draft.exists() else {"VERSION": "1.2"}
             with warnings.catch_warnings():

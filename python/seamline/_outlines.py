@@ -12,14 +12,14 @@ import numpy as np
 
 from ._chunks import Array, Window
 from ._ground import Ground, library
-from ._maps import NO_DATA, SQUARE_METRES_PER_HECTARE, Legend, Map, new_layer
+from ._legends import Legend
+from ._maps import NO_DATA, SQUARE_METRES_PER_HECTARE, Map, new_layer
 from ._polygons import Place
+from ._shapes import transformed
 
 # A patch that has so many vertices before it is finished is written in several parts. That bounds the memory.
 VERTICES_MAX = 1_000_000
 NO_PIECE = -1
-# Over such a distance, the size of a pixel changes evenly.
-PART_METRES_MAX = 100_000
 
 
 def polygons(labels: Place, output: Place, *, legend: Legend | None = None, overwrite: bool = False) -> str:
@@ -32,33 +32,34 @@ def polygons(labels: Place, output: Place, *, legend: Legend | None = None, over
     with new_layer(output, overwrite, ground.crs, "Polygon") as add:
         joiner = Joiner(ground)
         for part, codes in source.windows():
-            shapes, values = joiner.take(part, *trace(part, codes))
+            pieces, values = trace(part, codes)
+            shapes, values, square_metres = joiner.take(part, pieces, values, measure(ground, part, codes, pieces))
             names = [source.names.get(value, str(value)) for value in values.tolist()]
-            pixels = shapely.area(shapes)
             fields = {"value": values.astype(np.int32), "class": np.array(names, object)}
-            fields |= {"pixels": np.rint(pixels).astype(np.int64), "hectares": hectares(ground, shapes, pixels)}
-            add(shapely.transform(shapes, lambda points: np.column_stack(ground.transform @ points.T)), fields)
+            fields["pixels"] = np.rint(shapely.area(shapes)).astype(np.int64)
+            fields["hectares"] = square_metres / SQUARE_METRES_PER_HECTARE
+            add(transformed(shapes, ground.transform), fields)
     return os.fspath(output)
 
 
-def hectares(ground: Ground, shapes: Array, pixels: Array) -> Any:
-    """Where pixels differ in size, a patch is cut into small parts, and each goes by those at its centre of mass."""
-    if not ground.crs or not len(shapes):
-        return np.full(len(shapes), np.nan)
+def measure(ground: Ground, part: Window, codes: Array, pieces: Array) -> Array:
+    """The square metres of each piece of a window: the sum over its pixels, as `areas` takes it.
+
+    By Green's theorem, that is a sum over the upright edges of its rings, of the area between each and the window's side.
+    """
+    shapely = library("shapely")
+    if not ground.crs or not len(pieces):
+        return np.full(len(pieces), np.nan)
     if ground.pixel_area is not None:
-        return pixels * ground.pixel_area / SQUARE_METRES_PER_HECTARE
-    shapely, owners, square_metres = library("shapely"), np.arange(len(shapes)), np.zeros(len(shapes))
-    while len(shapes):
-        sides, boxes = ground.sides(*shapely.get_coordinates(shapely.centroid(shapes)).T), shapely.bounds(shapes)
-        spans = boxes[:, 2:] - boxes[:, :2]
-        is_large = ((spans * np.linalg.norm(sides, axis=-1).T > PART_METRES_MAX) & (spans > 1)).any(axis=1)
-        areas = shapely.area(shapes) * np.nan_to_num(np.linalg.norm(np.cross(*sides), axis=-1), posinf=0)
-        np.add.at(square_metres, owners[~is_large], areas[~is_large])
-        (left, top, right, bottom), (x, y) = boxes[is_large].T, np.ceil(boxes[:, :2] + spans / 2)[is_large].T
-        quarters = shapely.box([left, x, left, x], [top, top, y, y], [x, right, x, right], [y, y, bottom, bottom])
-        shapes, owners = shapely.intersection(shapes[is_large], quarters).ravel(), np.tile(owners[is_large], 4)
-        shapes, owners = shapes[shapely.area(shapes) > 0], owners[shapely.area(shapes) > 0]
-    return square_metres / SQUARE_METRES_PER_HECTARE
+        return np.asarray(shapely.area(pieces) * ground.pixel_area)
+    above_left = np.pad(ground.areas(part, codes != NO_DATA), (1, 0)).cumsum(axis=0).cumsum(axis=1)
+    rings, piece_of = shapely.get_rings(pieces, return_index=True)
+    points, ring_of = shapely.get_coordinates(rings, return_index=True)
+    x, y = (points - (part.left, part.top)).astype(np.int64).T
+    is_upright = (x[1:] == x[:-1]) & (ring_of[1:] == ring_of[:-1])
+    within = abs(np.bincount(ring_of[1:], np.diff(above_left[y, x]) * is_upright, len(rings)))
+    is_shell = np.diff(piece_of, prepend=-1) > 0
+    return np.maximum(0, np.bincount(piece_of, np.where(is_shell, within, -within), len(pieces)))
 
 
 def trace(part: Window, codes: Array) -> tuple[Array, Array]:
@@ -80,6 +81,7 @@ class Patch:
 
     value: int
     pieces: list[Any]
+    areas: list[float]
     vertices: int
 
 
@@ -94,16 +96,16 @@ class Joiner:
         self.beside = np.empty(0, np.int64)
         """The same along the right side of the last window."""
 
-    def take(self, part: Window, shapes: Array, values: Array) -> tuple[Array, Array]:
-        """Gives the patches that are finished with this window, and their codes."""
+    def take(self, part: Window, shapes: Array, values: Array, areas: Array) -> tuple[Array, Array, Array]:
+        """Gives the patches that are finished with this window, their codes and their areas."""
         shapely = library("shapely")
         box = [part.left, part.top, part.left + part.width, part.top + part.height]
         is_inner = np.not_equal(box, [0, 0, self.ground.width, self.ground.height])
         is_open = ((shapely.bounds(shapes) == box) & is_inner).any(axis=1)
         left, top, right, bottom = sides = [np.full(count, NO_PIECE) for count in (part.height, part.width) * 2]
-        for shape, value in zip(shapes[is_open], values[is_open].tolist(), strict=True):
+        for shape, value, area in zip(shapes[is_open], values[is_open].tolist(), areas[is_open], strict=True):
             number = next(self.numbers)
-            self.open[number] = Patch(value, [shape], shapely.get_num_coordinates(shape))
+            self.open[number] = Patch(value, [shape], [area], shapely.get_num_coordinates(shape))
             for side, run in runs_along(shape, box):
                 sides[side][run] = number
 
@@ -114,11 +116,9 @@ class Joiner:
         self.beside = right if is_inner[2] else right[:0]
         self.join(np.unique(np.concatenate(meetings), axis=0))
 
-        done = [(shape, patch.value) for patch in self.finished() for shape in merged(patch.pieces)]
-        closed = np.empty(len(done), object)
-        closed[:] = [shape for shape, _ in done]
-        codes = np.array([value for _, value in done], np.int64)
-        return np.concatenate([shapes[~is_open], closed]), np.concatenate([values[~is_open], codes])
+        done = [(shapes[~is_open], values[~is_open], areas[~is_open]), *map(merged, self.finished())]
+        shapes, values, areas = (np.concatenate(column) for column in zip(*done, strict=True))
+        return shapes, values, areas
 
     def join(self, meetings: Array) -> None:
         heirs: dict[int, int] = {}
@@ -133,6 +133,7 @@ class Joiner:
             if lesser != greater and self.open[lesser].value == self.open[greater].value:
                 gone, heirs[lesser] = self.open.pop(lesser), greater
                 self.open[greater].pieces += gone.pieces
+                self.open[greater].areas += gone.areas
                 self.open[greater].vertices += gone.vertices
         if heirs:
             before = np.array(sorted(heirs))
@@ -147,7 +148,7 @@ class Joiner:
             if number not in frontier:
                 yield self.open.pop(number)
             elif patch.vertices > VERTICES_MAX:
-                self.open[number] = Patch(patch.value, [], 0)
+                self.open[number] = Patch(patch.value, [], [], 0)
                 yield patch
 
 
@@ -162,7 +163,12 @@ def runs_along(shape: Any, box: list[int]) -> Iterator[tuple[int, slice]]:
             yield side, slice(*sorted(along[at : at + 2]))
 
 
-def merged(pieces: list[Any]) -> Any:
-    """The polygons that some pieces make. There are several only if the patch has been written in parts."""
-    shapely = library("shapely")
-    return pieces if len(pieces) <= 1 else shapely.get_parts(shapely.union_all(pieces))
+def merged(patch: Patch) -> tuple[Array, Array, Array]:
+    """Its polygons, with the code and the area of each. There are several only if it has been written in parts."""
+    shapely, pieces = library("shapely"), np.array(patch.pieces, object)
+    polygons = pieces if len(pieces) <= 1 else shapely.get_parts(shapely.union_all(pieces))
+    polygon_of, piece_of = np.zeros(len(pieces), int), np.arange(len(pieces))
+    if len(polygons) > 1:
+        polygon_of, piece_of = shapely.STRtree(shapely.point_on_surface(pieces)).query(polygons, "contains")
+    areas = np.bincount(polygon_of, np.array(patch.areas)[piece_of], len(polygons))
+    return polygons, np.full(len(polygons), patch.value, np.int64), areas

@@ -7,7 +7,8 @@ from typing import Any
 import numpy as np
 
 from ._chunks import Array
-from ._ground import library, single_parts
+from ._ground import library
+from ._shapes import single_parts, transformed
 
 # A strip of just one pixel's width is no sliver, though rounding may make it a little narrower.
 WIDTH_MAX = 0.999
@@ -20,7 +21,7 @@ TAIL_WIDTH_MIN = 0.1
 def are_slivers(shapes: Array, transform: Any, height: int, width: int) -> Array:
     """Whether each shape is a polygon that is on average narrower than a pixel, and somewhere passes between two centres."""
     shapely = library("shapely")
-    in_pixels = moved(shapes, ~transform)
+    in_pixels = transformed(shapes, ~transform)
     # A rectangle with a side of w has the area w * (perimeter / 2 - w).
     is_narrow = shapely.area(in_pixels) < WIDTH_MAX * (shapely.length(in_pixels) / 2 - WIDTH_MAX)
     found: Array = is_narrow & (shapely.get_dimensions(shapes) == 2)
@@ -30,14 +31,14 @@ def are_slivers(shapes: Array, transform: Any, height: int, width: int) -> Array
 
 def thin_tails(shapes: Array, transform: Any, height: int, width: int) -> dict[int, list[Any]]:
     """The long slivers that are parts of wider polygons, as a track that leaves a yard is, by the number of their polygon."""
-    shapely, in_pixels = library("shapely"), moved(shapes, ~transform)
+    shapely, in_pixels = library("shapely"), transformed(shapes, ~transform)
     is_long = (shapely.get_dimensions(shapes) == 2) & (shapely.length(in_pixels) > 2 * TAIL_LENGTH_MIN)
     # What is convex has only corners.
     wholes = np.flatnonzero(is_long & (shapely.area(shapely.convex_hull(in_pixels)) > shapely.area(in_pixels) + 1))
     polygons = shapely.make_valid(in_pixels[wholes])
     thin = shapely.difference(polygons, regrown(polygons, WIDTH_MAX / 2, WIDTH_MAX))
     parts, owners = shapely.get_parts(regrown(thin, TAIL_WIDTH_MIN / 2, TAIL_WIDTH_MIN / 2), return_index=True)
-    is_tail, tails = shapely.length(parts) > 2 * TAIL_LENGTH_MIN, moved(parts, transform)
+    is_tail, tails = shapely.length(parts) > 2 * TAIL_LENGTH_MIN, transformed(parts, transform)
     is_tail[is_tail] = are_slivers(tails[is_tail], transform, height, width)
     found: dict[int, list[Any]] = {}
     for tail, whole in zip(tails[is_tail], wholes[owners[is_tail]], strict=True):
@@ -49,10 +50,6 @@ def regrown(polygons: Array, inwards: float, outwards: float) -> Any:
     shapely = library("shapely")
     cores = shapely.buffer(polygons, -inwards, join_style="mitre")
     return shapely.make_valid(shapely.buffer(cores, outwards, join_style="mitre"))
-
-
-def moved(shapes: Array, transform: Any) -> Any:
-    return library("shapely").transform(shapes, lambda points: np.column_stack(transform @ tuple(points.T)))
 
 
 def misses_centres(shape: Any, height: int, width: int) -> bool:

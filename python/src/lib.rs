@@ -7,14 +7,17 @@
 //! | `results` | What a result in memory keeps of its input, and its way into a file |
 //! | `loan` | A NumPy array as a raster |
 //! | `raster` | The engine's readers and stores |
+//! | `legend`, `vectors` | Its reader of legends, and its way to vector files at URLs |
 
 mod buffer;
 mod call;
 mod chunk;
 mod jobs;
+mod legend;
 mod loan;
 mod raster;
 mod results;
+mod vectors;
 
 use std::ffi::OsString;
 
@@ -55,10 +58,12 @@ mod _native {
         call::Call,
         chunk::{Chunk, Spares},
         jobs::{Cluster, Places, create_credentials, run},
+        legend::read_legend,
         loan::{Loan, array_axes, array_coding, array_georeference},
         main,
         raster::{Folder, Reader, read_text},
         results::{NewFile, classes, evaluate, georeference, is_current, save_raster},
+        vectors::copy_with_sidecars,
     };
 
     #[pymodule_export]

@@ -1,6 +1,7 @@
 //! What the classes are called, how they are coded and drawn, which are akin, and the rules that a map of them should keep.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use seamline_io::{CodeTable, Codes};
 use seamline_model::{InputError, Label, UNLABELED};
@@ -15,6 +16,7 @@ const DEPTH_MAX: usize = 8;
 
 /// One entry for each class, in the order of the bands, or none at all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Legend {
     classes: Vec<Class>,
     /// The groups that annotations may name.
@@ -93,11 +95,16 @@ impl Legend {
     pub fn read(name: &str, classes: Option<usize>) -> Result<Legend, InputError> {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
         let text = place.text()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
+        Legend::parse(&place, &seamline_io::text::decode(&place, &text.bytes)?, classes)
+    }
+
+    /// The same for the text of one, which is called `name` in messages.
+    pub fn parse(name: impl Display, text: &str, classes: Option<usize>) -> Result<Legend, InputError> {
+        let invalid = |why: String| InputError::Invalid(format!("{name}: {why}"));
         let fix = r##"write it as {"classes": [{"name": "oak", "color": "#1b7837", "group": "plants/trees"}, ...]}"##;
-        let text = seamline_io::text::decode(&place, &text.bytes)?;
-        let legend: Legend = serde_json::from_str(&text).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
-        legend.check(classes.unwrap_or(legend.classes.len())).map_err(|why| place.invalid(why))?;
-        legend.check_spelling().map_err(|why| place.invalid(why))?;
+        let legend: Legend = serde_json::from_str(text).map_err(|why| invalid(format!("{why}; {fix}")))?;
+        legend.check(classes.unwrap_or(legend.classes.len())).map_err(invalid)?;
+        legend.check_spelling().map_err(invalid)?;
         Ok(legend)
     }
 
@@ -139,7 +146,7 @@ impl Legend {
         if codes.len() > classes.max(UNLABELED.into()) {
             return Err(format!("it has {} classes and groups with values; give at most 255", codes.len()));
         }
-        let names: Vec<_> = self.names().chain(self.coded_groups().map(|group| &*group.name)).collect();
+        let names: Vec<_> = self.named_codes().map(|(name, _)| name).collect();
         for (later, code) in codes.iter().enumerate() {
             if *code == CodeTable::WIDE_NODATA {
                 return Err(format!(
@@ -262,6 +269,11 @@ impl Legend {
     pub fn codes(&self) -> Codes {
         let classes = self.classes.iter().zip(0..).map(|(class, index)| class.value.unwrap_or(index));
         Codes(classes.chain(self.groups.iter().filter_map(|group| group.value)).collect())
+    }
+
+    /// Each of those [codes](Legend::codes), after the name of its class or group.
+    pub fn named_codes(&self) -> impl Iterator<Item = (&str, u16)> {
+        self.names().chain(self.coded_groups().map(|group| &*group.name)).zip(self.codes().0)
     }
 
     /// The classes in each group that has a code. A group is named by its own name, or by its whole path.

@@ -12,6 +12,8 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tools"))
 
+pytest_plugins = ["known_bugs", "scheduling"]
+
 # Or a test without the fixture `cloud` would have Ray start a head of its own, which asks the clouds' metadata services.
 os.environ["RAY_ENABLE_AUTO_CONNECT"] = "0"
 
@@ -21,17 +23,6 @@ def pytest_configure(config):
     # only one node's share, a test's relay would fall behind for good, and its job would end before its fault.
     if hasattr(config, "workerinput"):
         os.setsid()
-    config.addinivalue_line(
-        "markers",
-        "known_bug(*ids, certain=True): the test shows these open bugs, which the README lists. "
-        "It is expected to fail, and must fail unless certain=False.",
-    )
-
-
-def pytest_collection_modifyitems(items):
-    for item in items:
-        for mark in item.iter_markers("known_bug"):
-            item.add_marker(pytest.mark.xfail(reason=f"known bug {', '.join(mark.args)}", strict=mark.kwargs.get("certain", True)))
 
 
 @pytest.fixture(autouse=True)

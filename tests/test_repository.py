@@ -165,7 +165,7 @@ def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     listed = re.findall(ids, " ".join(re.findall(r"<!--(.*?)-->", (ROOT / "README.md").read_text())))
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
     rust = "".join(path.read_text() for path in (ROOT / "crates").rglob("*.rs"))
-    marks = re.findall(r"mark\.known_bug\((.*?)\)", tests)
+    marks = re.findall(r'mark\.known_bug\(((?:\s*"\w+",?)+)', tests)
     marks += re.findall(r"// known_bug\((.*?)\)\s+#\[test\]\s+#\[should_panic", rust)
     marked = re.findall(ids, " ".join(marks))
     assert set(listed) == set(marked)

@@ -12,7 +12,7 @@ import check
 import mosaic
 
 ROOT = Path(__file__).resolve().parent.parent
-INSTRUCTION_SETS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512bw", "avx512_vbmi2", "avx512_vnni", "xsaves"}}
+INSTRUCTION_SETS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512bw", "avx512_vbmi2", "avx512_vnni"}}
 
 
 def binary():

@@ -65,7 +65,11 @@ pub fn arguments_of(words: Vec<OsString>) -> (Vec<OsString>, BTreeMap<String, Os
 /// What `--version` prints after the program's name.
 fn version() -> &'static str {
     static VERSION: OnceLock<String> = OnceLock::new();
-    VERSION.get_or_init(|| format!("{} (engine {})", env!("CARGO_PKG_VERSION"), seamline_job::engine()))
+    VERSION.get_or_init(|| {
+        // A job reports what is wrong with `SEAMLINE_ISA`.
+        let isa = seamline_io::chosen_isa().map_or_else(|_| "unknown".to_owned(), |isa| isa.to_string());
+        format!("{} (engine {}) with instruction set {isa}", env!("CARGO_PKG_VERSION"), seamline_job::engine())
+    })
 }
 
 /// The words that start this program again, where it is not an executable of its own.

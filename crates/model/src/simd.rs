@@ -1,6 +1,6 @@
 //! The instruction sets that kernels are compiled for. The choice changes no bit of any answer.
 //!
-//! Vectors and their operations are those of [`fearless_simd`], which also asks the processor what it has. A kernel is
+//! Vectors and their operations are those of [`fearless_simd`], which also asks the processor for AVX2. A kernel is
 //! written once, generic over a [`Simd`], and [`vectorised!`](crate::vectorised) picks the copy to run. A loop that the
 //! compiler can vectorise by itself needs only [`Isa::run`].
 
@@ -37,9 +37,8 @@ impl Isa {
         let mut levels = vec![Level::Plain, Level::Portable];
         #[cfg(target_arch = "x86_64")]
         {
-            let processor = fearless_simd::Level::new();
-            levels.extend(processor.as_avx2().map(|_| Level::Avx2));
-            levels.extend(processor.as_avx512().map(|_| Level::Avx512));
+            levels.extend(fearless_simd::Level::new().as_avx2().map(|_| Level::Avx2));
+            levels.extend(has_avx512().then_some(Level::Avx512));
         }
         levels.into_iter().map(Isa).collect()
     }
@@ -64,6 +63,26 @@ impl Isa {
     pub fn level(self) -> Level {
         self.0
     }
+
+    /// The proof that a kernel in AVX-512's own intrinsics needs, if this is that set.
+    #[cfg(target_arch = "x86_64")]
+    pub fn as_avx512(self) -> Option<fearless_simd::Avx512> {
+        (self.0 == Level::Avx512).then(sets::Avx512::proof)
+    }
+}
+
+/// Whether the processor has every feature that [`fearless_simd::Avx512`] compiles for, except XSAVES.
+///
+/// Some hypervisors hide that one, and `fearless_simd` then falls back to AVX2. Only an operating system may execute its
+/// instructions, so no compiler emits them unasked. `tests/test_instruction_sets.py` compares this list with the library's.
+#[cfg(target_arch = "x86_64")]
+fn has_avx512() -> bool {
+    macro_rules! has {
+        ($($feature:tt)*) => { $(std::arch::is_x86_feature_detected!($feature))&&* };
+    }
+    has!("avx512f" "avx512bw" "avx512cd" "avx512dq" "avx512vl" "avx512ifma" "avx512vbmi" "avx512vbmi2" "avx512bitalg")
+        && has!("avx512vnni" "avx512vpopcntdq" "gfni" "vaes" "vpclmulqdq" "aes" "pclmulqdq" "sha" "adx" "bmi1" "bmi2")
+        && has!("cmpxchg16b" "fma" "fxsr" "lzcnt" "movbe" "popcnt" "rdrand" "rdseed" "xsave" "xsavec" "xsaveopt")
 }
 
 impl fmt::Display for Isa {
@@ -144,7 +163,8 @@ pub mod sets {
 
                 #[inline(always)]
                 fn proof() -> Self {
-                    // SAFETY: this type is named only under an `Isa` of its level, which the processor has.
+                    // SAFETY: this type is named only under an `Isa` of its level, which the processor has. For
+                    // the one feature that it may lack, see `has_avx512`.
                     unsafe { Self::assume_supported() }
                 }
             }

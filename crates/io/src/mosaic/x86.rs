@@ -11,12 +11,11 @@ use super::rows::{self, Kernel};
 
 /// The fastest kernel that `isa` allows, unless that is below AVX2.
 pub fn kernel(scene: &Scene, isa: Isa) -> Option<Kernel> {
-    let processor = fearless_simd::Level::new();
-    if let Some(token) = processor.as_avx512().filter(|_| isa.level() == Level::Avx512) {
+    if let Some(token) = isa.as_avx512() {
         let weights = ByBlocks::new(scene);
         return Some(Box::new(move |scene, rect, patch| fill_avx512(token, &weights, scene, rect, patch)));
     }
-    let token = processor.as_avx2().filter(|_| isa.level() == Level::Avx2)?;
+    let token = fearless_simd::Level::new().as_avx2().filter(|_| isa.level() == Level::Avx2)?;
     let weights = ByFamilies::new(scene)?;
     Some(Box::new(move |scene, rect, patch| fill_avx2(token, &weights, scene, rect, patch)))
 }

@@ -16,6 +16,8 @@ pytest_plugins = ["known_bugs", "scheduling"]
 
 # Or a test without the fixture `cloud` would have Ray start a head of its own, which asks the clouds' metadata services.
 os.environ["RAY_ENABLE_AUTO_CONNECT"] = "0"
+# Or NumPy would start a thread for each core in every process, and those spin while they wait for each other.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
 def pytest_configure(config):

@@ -4,8 +4,8 @@ See journal/all-tests-in-fifteen-minutes.md. `durations.json` has the seconds of
 only the order, so it may be stale. `--record-durations` renews it for the tests that run.
 """
 
-import itertools
 import json
+import math
 import os
 from pathlib import Path
 
@@ -13,8 +13,10 @@ import pytest
 
 DURATIONS = Path(__file__).with_name("durations.json")
 # A shorter test stays beside the others of its file, with which it may share fixtures.
-LONG_SECONDS = 15
+LONG_SECONDS = 20
 MEMORY_PER_WORKER = 2 << 30
+# Clusters take this share of the tests' time. Their etcd takes 350 MB of disk for each worker, so they do not get more.
+CLUSTERS_SHARE = 2 / 3
 
 
 def pytest_addoption(parser):
@@ -34,40 +36,36 @@ def pytest_xdist_auto_num_workers():
     return max(1, min(cores if cores < 8 else cores * 3 // 2, memory // MEMORY_PER_WORKER, 64))
 
 
-def even_parts(items, count):
-    """Cuts a list as `--dist worksteal` does for its workers at the start: the longer parts come last."""
-    parts = []
-    for remaining in range(count, 0, -1):
-        size = len(items) // remaining
-        parts.append(items[:size])
-        items = items[size:]
-    return parts
-
-
 def longest_first(names, seconds, workers):
-    """Orders tests so that each worker's part begins with an equal share of the long ones.
+    """Orders tests for `--dist worksteal`, which gives each worker one stretch of the list, the longer stretches last.
 
-    Tests of clusters follow, since a new test that is long is most likely one of them. An idle worker steals from the
-    end of another's part, where the quick tests are.
+    Each stretch begins with an equal share of the long tests, and ends with quick ones, which idle workers steal.
     """
-    sizes = [len(part) for part in even_parts(names, workers)]
-    parts, loads = [[] for _ in sizes], [0] * workers
+    parts, loads = [[] for _ in range(workers)], [0] * workers
+    for_clusters = math.ceil(CLUSTERS_SHARE * workers)
+
+    def is_full(worker):
+        return len(parts[worker]) == (len(names) + worker) // workers
+
+    def is_of_a_cluster(name):
+        return name.startswith("tests/cluster/")
+
     for name in sorted((name for name in names if name in seconds), key=seconds.get, reverse=True):
-        with_room = (worker for worker in range(workers) if len(parts[worker]) < sizes[worker])
-        worker = min(with_room, key=loads.__getitem__)
+        with_room = [worker for worker in range(workers) if not is_full(worker)]
+        fitting = [worker for worker in with_room if (worker < for_clusters) == is_of_a_cluster(name)]
+        worker = min(fitting or with_room, key=loads.__getitem__)
         parts[worker].append(name)
         loads[worker] += seconds[name]
 
-    short = [name for name in names if name not in seconds]
-    of_clusters = [name for name in short if name.startswith("tests/cluster/")]
-    others = [name for name in short if not name.startswith("tests/cluster/")]
-    share = -(-len(of_clusters) // workers)
-    of_clusters = iter(of_clusters)
-    for part, size in zip(parts, sizes, strict=True):
-        part.extend(itertools.islice(of_clusters, min(share, size - len(part))))
-    rest = itertools.chain(of_clusters, others)
-    for part, size in zip(parts, sizes, strict=True):
-        part.extend(itertools.islice(rest, size - len(part)))
+    short = sorted((name for name in names if name not in seconds), key=is_of_a_cluster, reverse=True)
+    share = math.ceil(sum(map(is_of_a_cluster, short)) / for_clusters)
+    for worker in range(for_clusters):
+        for _ in range(share):
+            if short and not is_full(worker):
+                parts[worker].append(short.pop(0))
+    for worker in range(workers):
+        while not is_full(worker):
+            parts[worker].append(short.pop(0))
     return [name for part in parts for name in part]
 
 

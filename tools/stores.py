@@ -49,26 +49,35 @@ class S3:
         keys = {"aws_access_key_id": KEY, "aws_secret_access_key": SECRET}
         self.client = boto3.client("s3", "us-east-1", endpoint_url=f"http://127.0.0.1:{port}", **keys)
         self.client.create_bucket(Bucket=bucket)
+        self.contents = {}
 
     def env(self, port=None):
         endpoint = f"http://127.0.0.1:{port or self.port}"
         return {"AWS_ENDPOINT_URL": endpoint, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
 
-    def keys(self, prefix=""):
+    def tags(self, prefix=""):
+        """Each object's ETag, which these servers derive from its content, by its key."""
         pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=self.bucket, Prefix=prefix)
-        return [it["Key"] for page in pages for it in page.get("Contents", [])]
+        return {entry["Key"]: entry["ETag"] for page in pages for entry in page.get("Contents", [])}
+
+    def keys(self, prefix=""):
+        return list(self.tags(prefix))
 
     def upload(self, folder):
         for path in (path for path in Path(folder).rglob("*") if path.is_file()):
             self.client.put_object(Bucket=self.bucket, Key=str(path.relative_to(folder)), Body=path.read_bytes())
 
     def download(self, folder, prefix=""):
-        """Copies every object. One that is deleted meanwhile is missing from the copy, as it is from the store."""
-        for key in self.keys(prefix):
-            try:
-                content = self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read()
-            except self.client.exceptions.NoSuchKey:
-                continue
+        """Copies every object. One that is deleted meanwhile is missing from the copy, as it is from the store.
+
+        Some tests do so after each of a hundred steps, so an object is fetched again only if it has changed."""
+        for key, tag in self.tags(prefix).items():
+            if (content := self.contents.get((key, tag))) is None:
+                try:
+                    answer = self.client.get_object(Bucket=self.bucket, Key=key)
+                except self.client.exceptions.NoSuchKey:
+                    continue
+                content = self.contents[key, answer["ETag"]] = answer["Body"].read()
             Path(folder, key).parent.mkdir(parents=True, exist_ok=True)
             Path(folder, key).write_bytes(content)
         return Path(folder)

@@ -37,6 +37,9 @@ class Model:
     def pin(self, rng, folder):
         """Any class may be pinned, however unlikely. One that is ruled out altogether counts as its pixel's best."""
         pins = np.where(rng.random(self.holes.shape) < 0.2, rng.integers(0, self.scores.shape[2], self.holes.shape), 255)
+        # A pin fills a hole, which then has the score 0 and no edges.
+        self.punch_holes()
+        self.scores[self.holes & (pins != 255)], self.holes = 0, self.holes & (pins == 255)
         ruled_out = (pins != 255)[..., None] & (pins[..., None] != np.arange(self.scores.shape[2]))
         allowed = np.where(np.isneginf(self.scores) & (pins != 255)[..., None], self.scores.max(2, keepdims=True), self.scores)
         self.scores = np.where(ruled_out, -np.inf, allowed)

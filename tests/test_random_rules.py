@@ -50,6 +50,7 @@ def random_scene(rng, folder):
     holes = blob(rng, shape) & (rng.random() < 0.3)
     biases, penalty = random_legend(rng, folder, classes, smoothing)
     scores, pins, guide = scores + biases, np.full(shape, 255), np.zeros(shape)
+    scores[holes], is_given, lacks_scores = 0, np.zeros(shape, bool), holes
     model = rasters.write(folder / "scores.tif", values, mask=~holes if holes.any() else None, photometric="minisblack")
     options = ["--scores", "probabilities" if kind == "bytes" else "logits", "--smoothing", smoothing]
     options += ["--legend", folder / "legend.json", "--trust-input"]
@@ -59,12 +60,16 @@ def random_scene(rng, folder):
 
     if rng.random() < 0.4:
         before, cost = np.where(blob(rng, shape), np.roll(truth, 5, 1), 255), rng.choice([0.3, 2, 30])
-        scores -= cost * ((before[..., None] != np.arange(classes)) & (before[..., None] != 255))
+        is_given |= before != 255
+        scores -= np.where(holes, 1, cost)[..., None] * (
+            (before[..., None] != np.arange(classes)) & (before[..., None] != 255)
+        )
         give("previous", np.uint8(np.minimum(before.astype(int) + FIRST_CODE, 255)))
         options += ["--change-cost", cost]
     if rng.random() < 0.4:
         pins = np.where(rng.random(shape) < 0.004, rng.integers(classes, size=shape), 255)
         give("pins", np.uint8(np.minimum(pins + FIRST_CODE, 255)))
+    scores[holes & (pins != 255)], holes = 0, holes & ~is_given & (pins == 255)
     if rng.random() < 0.4:
         is_inside = blob(rng, shape) | blob(rng, shape)
         give("aoi", np.uint8(is_inside))
@@ -78,6 +83,8 @@ def random_scene(rng, folder):
         return random_scene(rng, folder)
     mean_square = jobs.label(model, *options, "--max-rounds=1").done["guide_mean_square"] if guide.any() else 1
     edges = [smoothing / (1 + np.diff(guide, axis=axis) ** 2 / 4 / mean_square) ** 2 for axis in (1, 0)]
+    has_scores = ~lacks_scores[top:, left:]
+    edges = [edges[0] * (has_scores[:, 1:] & has_scores[:, :-1]), edges[1] * (has_scores[1:] & has_scores[:-1])]
     if "never_beside" in (folder / "legend.json").read_text():
         edges = [np.maximum(it, smoothing / 32) for it in edges]
     return Scene([model], options, scores, *edges, penalty, holes, 4e-6), np.where(holes, 255, pins)
@@ -120,7 +127,8 @@ def test_the_proof_holds_for_the_model_as_given_and_no_small_patch_stays(tmp_pat
     least = np.r_[rng.choice([0, 300]), np.full(len(scene.penalty) - 1, rng.choice([3, 40, 700]))]
     usual += "--min-area", f"{least[1]},c0={least[0]}"
     merged, labels = solve(*usual, "--threads=1")
-    assert merged.rounds == job.rounds and not small_patches(labels, least, pins != 255)
+    unmerged = merged.done["unmerged_patches"] if "never_beside" in (tmp_path / "legend.json").read_text() else 0
+    assert merged.rounds == job.rounds and small_patches(labels, least, pins != 255) == unmerged
     own, gap = scene.score(labels), merged.done["written_gap"]
     assert merged.done["written_score"] - slack <= own <= done["bound"] + slack
     assert gap is None or best - own <= gap * (ceiling - best) + slack

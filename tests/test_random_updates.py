@@ -110,7 +110,10 @@ class Survey:
         edges = [
             self.smoothing / (1 + (np.diff(guide, axis=axis) ** 2).sum(0) / 4 / mean_square) ** 2 for axis in (2, 1)
         ]
-        return Scene([], [], scores, *edges, self.penalty, holes, 2e-6)
+        # A pin fills a hole, which then has the score 0 and no edges.
+        scores[holes] = 0
+        edges = [edges[0] * ~(holes[:, 1:] | holes[:, :-1]), edges[1] * ~(holes[1:] | holes[:-1])]
+        return Scene([], [], scores, *edges, self.penalty, holes & (self.pins == 255), 2e-6)
 
 
 @pytest.mark.parametrize("case", range(CASES))

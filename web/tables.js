@@ -6,6 +6,9 @@ export function element(tag, properties = {}, ...children) {
   return made;
 }
 
+/** A report with the gap and the score of the map that is written, which differ once small patches are merged. */
+const ofMap = (report) => ("written_gap" in report ? { ...report, gap: report.written_gap, score: report.written_score } : report);
+
 export const percent = (gap) => (gap == null ? "–" : `${Number((100 * gap).toPrecision(3))}%`);
 
 export const number = (value) => value?.toLocaleString("en", { maximumFractionDigits: 4 }) ?? "–";
@@ -79,7 +82,7 @@ export function showJobs(table, jobs, chosen) {
         element("span", { className: "model" }, job.model),
         ...(job.reason ? [element("small", {}, job.reason)] : []),
       ),
-      ...cells(job.user, word(stateOf(job)), job.saved_round, percent((job.done ?? job.report)?.gap), seconds(elapsed(job)), date(job)),
+      ...cells(job.user, word(stateOf(job)), job.saved_round, percent(ofMap(job.done ?? job.report ?? {}).gap), seconds(elapsed(job)), date(job)),
     ),
   );
   fill(table, ["Job", "Name and model", "User", "State", "Round", "Gap", "Time", "Submitted"], rows);
@@ -128,7 +131,8 @@ function paceFigures(job, { round, done, tilesPerSecond }) {
 }
 
 export function showFigures(box, job, progress) {
-  const report = job.done ?? job.report ?? {};
+  const solved = job.done ?? job.report ?? {};
+  const report = ofMap(solved);
   const figures = [
     ["State", word(stateOf(job), "b")],
     ["Elapsed", element("b", {}, seconds(elapsed(job)))],
@@ -136,6 +140,7 @@ export function showFigures(box, job, progress) {
     job.state === "running" && ["Next round", element("b", {}, `${Math.floor(100 * job.progress)}%`)],
     ...(progress?.tilesPerSecond ? paceFigures(job, progress) : []),
     "gap" in report && ["Proven gap", element("b", {}, percent(report.gap))],
+    "written_gap" in solved && ["Before merging", element("b", {}, percent(solved.gap))],
     ...Object.entries({ score: "Score", bound: "Bound", objective: "Objective", log_z_bound: "Bound on log Z" })
       .filter(([key]) => key in report)
       .map(([key, name]) => [name, element("b", {}, number(report[key]))]),

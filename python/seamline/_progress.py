@@ -47,6 +47,6 @@ def bar(step: str, done: float) -> str:
 
 
 def standing(report: dict[str, Any]) -> str:
-    if report.get("gap") is not None:
-        return f"gap {report['gap']:.3%}"
+    if (gap := report.get("written_gap", report.get("gap"))) is not None:
+        return f"gap {gap:.3%}"
     return next((f"{key} {report[key]:.6g}" for key in ("objective", "log_z_bound") if report.get(key) is not None), "")

@@ -119,6 +119,54 @@ def test_a_tile_whose_only_small_patch_is_pinned_does_not_keep_its_neighbour_wai
     assert np.argwhere(job.labels).tolist() == [[3, 7], [3, 8]]
 
 
+def write_legend_that_keeps_town_from_water():
+    with open("legend.json", "w") as file:
+        classes = [{"name": "town", "never_beside": ["water"]}, {"name": "water"}, {"name": "oak"}, {"name": "grass"}]
+        json.dump({"classes": classes}, file)
+    return "--scores", "logits", "--smoothing", 1, "--legend", "legend.json", "--trust-input"
+
+
+def test_patches_that_may_join_nothing_stay_whatever_the_tiles():
+    """The scores are so sure that all tilings solve them alike."""
+    draw = np.random.default_rng(5)
+    labels = draw.integers(4, size=(25, 30)).repeat(2, 0).repeat(2, 1)
+    labels[ndimage.binary_dilation(labels == 1) & (labels == 0)] = 3
+    logits = np.float32(60 * (labels == np.arange(4)[:, None, None]) + draw.normal(size=(4, 50, 60)))
+    logits[2][(draw.random((50, 60)) < 0.2) & (labels != 2)] = -np.inf
+    options = rasters.write("logits.tif", logits), *write_legend_that_keeps_town_from_water(), "--min-area", 25
+    whole, *split = (jobs.label(*options, "--tolerance", 1e-4, "--tile", tile) for tile in (64, 3, 16))
+    assert whole.done["unmerged_patches"] > 0 and whole.done["merged_pixels"] > 0
+    assert not (ndimage.binary_dilation(whole.labels == 1) & (whole.labels == 0)).any()
+    assert not np.isinf(logits[2][whole.labels == 2]).any()
+    for job in split:
+        assert (job.labels == whole.labels).all() and job.done["unmerged_patches"] == whole.done["unmerged_patches"]
+    keys = list(whole.done)
+    assert keys.index("written_gap") < keys.index("gap")
+
+
+def test_an_update_restores_a_merged_strip_that_now_keeps_classes_apart():
+    labels = np.zeros((32, 96), np.uint8)
+    labels[10:14, 31] = 3
+    options = "logits.tif", *write_legend_that_keeps_town_from_water(), "--min-area", 10, "--tile", 32, "-o", "map.tif"
+
+    def label(*more):
+        rasters.write("logits.tif", np.float32(30 * (labels == np.arange(4)[:, None, None])))
+        return rasters.run("label", *options, *more)
+
+    assert label()["merged_pixels"] == 4
+    labels[9:15, 32:41], labels[10:14, 32:40] = 2, 1
+    done = label("--update")
+    assert (rasters.read("map.tif")[10:14, 31] != 0).all() and done["update"]["changed_tiles"] == 1
+    assert done["written_score"] == pytest.approx(label()["written_score"], abs=0.01)
+
+
+def test_never_beside_is_refused_if_borders_cost_nothing():
+    logits = rasters.write("logits.tif", rasters.speckled(0, 9, 9, 4)[1])
+    write_legend_that_keeps_town_from_water()
+    options = "--scores", "logits", "--smoothing", 0, "--legend", "legend.json", "-o", "map.npy"
+    assert "never_beside" in rasters.refusal("label", logits, *options)
+
+
 @pytest.mark.parametrize("area", ["-3", "2.5", "1,000", "oak=5", "180=5", "", "10m2"])
 def test_an_area_that_makes_no_sense_is_refused(area):
     assert "--min-area" in rasters.refusal("label", "mosaic:9x9,seed=1", "--min-area", area, "-o", "map.npy")

@@ -253,7 +253,7 @@ def test_pins_hold_against_any_scores_and_pull_their_neighbours(tmp_path, scale)
     scores[:, 100:141, 100:141], scores[:, 0, 0], pins[0, 0] = 0, np.nan, 1
     model = rasters.write(tmp_path / "a.tif", scores)
     labels = jobs.label(model, *LOGITS, "--tile", 64, "--pins", rasters.write(tmp_path / "pins.tif", pins)).labels
-    assert labels[0, 0] == 255 and ((labels == pins) | (pins == 255)).flat[1:].all()
+    assert ((labels == pins) | (pins == 255)).all()
     assert (labels[100:141, 105:135] == 3).mean() > 0.98 and (labels == TRUTH)[:100].mean() > 0.7
 
 

@@ -36,8 +36,11 @@ def test_an_area_gives_the_answer_of_a_raster_without_data_outside_it(kind, goal
     logits, is_inside = rasters.speckled(1, *size, classes=4)[1], disc(*size)
     values = {"floats": logits, "bytes": np.uint8(255 * rasters.softmax(logits)), "words": np.int16(2 * logits)}[kind]
     pins = np.where(np.indices(size).sum(0) % 97 == 0, 2, 255).astype(np.uint8)
-    read = "--scores", "probabilities" if kind == "bytes" else "logits", "--pins", rasters.write("pins.tif", pins)
+    read = "--scores", "probabilities" if kind == "bytes" else "logits", "--pins", "pins.tif"
+    # A pin fills a pixel without data, but none outside the area.
+    rasters.write("pins.tif", np.where(is_inside, pins, 255).astype(np.uint8))
     twin = jobs.solve(goal, rasters.write("twin.tif", values, mask=is_inside), *read)
+    rasters.write("pins.tif", pins)
     job = jobs.solve(
         goal, rasters.write("all.tif", values), *read, "--aoi", rasters.write("aoi.tif", np.uint8(is_inside))
     )

@@ -83,7 +83,9 @@ def test_labeling_reads_an_array_as_its_file(kind, argument):
     files = dict(model=stored_logits("logits.tif"), guide=stored_logits("guide.tif", 1), pins=stored_classes("pins.tif"))
     expected = seamline.label(**files, **READ)
     found = seamline.label(**files | {argument: KINDS[kind](files[argument])}, **READ)
-    assert (np.asarray(expected) == 255).sum() == 5 * 64
+    with rasterio.open("logits.tif") as logits, rasterio.open("pins.tif") as pins:
+        holes, is_free = ~logits.read_masks().all(0), pins.read_masks(1) == 0
+    assert holes.sum() == 5 * 64 and ((np.asarray(expected) == 255) == (holes & is_free)).all()
     assert (found.digest, found.score) == (expected.digest, expected.score)
 
 

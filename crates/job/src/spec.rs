@@ -266,7 +266,7 @@ impl Spec {
         }
         if let Some((grid, tiling)) = merged.zip(self.task.tiling(&about)) {
             let parent = update.map(|update| MergedParent::new(update, fetch(blobs)));
-            program = Box::new(Wrapped(Merging { program, grid, tiling, map: about.map.clone(), parent }));
+            program = Box::new(Wrapped(Merging::new(program, grid, tiling, about.map.clone(), parent)));
         }
         if let Some(update) = update {
             program = Box::new(Members { program, members: update.members().clone() });

@@ -381,6 +381,14 @@ impl Legend {
         self.classes.iter().any(|class| !class.never_beside.is_empty())
     }
 
+    /// The classes that may not touch. A pair may come in either order, or in both.
+    pub fn pairs_kept_apart(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.classes.iter().enumerate().flat_map(move |(first, class)| {
+            let others = class.never_beside.iter().flat_map(|name| self.classes_called(name, self.classes.len()));
+            others.filter(move |&second| second != first).map(move |second| (first, second))
+        })
+    }
+
     /// Whether any changes what a border costs.
     pub fn has_rules_for_borders(&self) -> bool {
         self.keeps_classes_apart() || self.classes.iter().any(|class| class.smoothing.is_some_and(|it| it != 1.0))
@@ -404,12 +412,8 @@ impl Legend {
         let own = |pair: usize| table.map_or(u32::from(pair / count != pair % count), |table| table[pair]);
         let mut ruled: Vec<_> = (0..count * count).map(|pair| own(pair) * (sides(pair) / common)).collect();
         let never = (0..count * count).map(own).fold(1, u32::max) * (usual / common) * never_factor(edge_cost_max);
-        for (first, class) in self.classes.iter().enumerate() {
-            for second in
-                class.never_beside.iter().flat_map(|name| self.classes_called(name, count)).filter(|&it| it != first)
-            {
-                (ruled[first * count + second], ruled[second * count + first]) = (never, never);
-            }
+        for (first, second) in self.pairs_kept_apart() {
+            (ruled[first * count + second], ruled[second * count + first]) = (never, never);
         }
         (ruled, usual / common)
     }

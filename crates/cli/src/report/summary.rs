@@ -9,6 +9,7 @@ pub fn of_ending(done: &Value) -> String {
     let round = &done["round"];
     let result = match done["disagreement"].as_f64() {
         Some(disagreement) => format!("beliefs that agree within {disagreement:.1e}"),
+        None if is_merged(done) => format!("a proven gap of {} after merging", percent(of_map(done, "gap"))),
         None => format!("a proven gap of {}", percent(&done["gap"])),
     };
     let mut lines = vec![match done["status"].as_str() {
@@ -29,12 +30,18 @@ pub fn of_ending(done: &Value) -> String {
         add("objective", format!("about {objective:.6} for each annotation, in round {}", done["best_round"]));
         add("gradient", format!("{:.1e}", done["gradient"].as_f64().unwrap_or(f64::NAN)));
     } else {
-        add("score", number(&done["score"]));
+        add("score", number(of_map(done, "score")));
         add("bound", number(&done["bound"]) + ", which no labeling can exceed");
     }
     if let Some(pixels) = done.get("merged_pixels") {
-        let gap = percent(&done["written_gap"]);
-        add("merged", format!("{} pixels of small patches, which leaves the map with a gap of {gap}", number(pixels)));
+        let gap = percent(&done["gap"]);
+        add("merged", format!("{} pixels of small patches, before which the gap was {gap}", number(pixels)));
+    }
+    for (report, place) in [(done, ""), (&done["update"], " near the change")] {
+        if let Some(patches) = report.get("unmerged_patches").filter(|&patches| patches != 0) {
+            let why = "which could join only a class that is ruled out there or may not touch a neighbour";
+            add("unmerged", format!("{} small patches{place}, {why}", number(patches)));
+        }
     }
     if let Some(update) = done.get("update") {
         let [changed, woken, pixels] =
@@ -86,6 +93,15 @@ pub fn of_ending(done: &Value) -> String {
     lines.join("\n")
 }
 
+fn is_merged(event: &Value) -> bool {
+    event.get("written_gap").is_some()
+}
+
+/// The `gap` or the `score` of the map that is written. The solver's own are from before small patches were merged.
+pub fn of_map<'a>(event: &'a Value, figure: &str) -> &'a Value {
+    event.get(format!("written_{figure}")).unwrap_or(&event[figure])
+}
+
 /// The commonest classes of a map.
 fn of_shares(shares: &Value) -> String {
     const SHOWN_MAX: usize = 8;
@@ -129,8 +145,10 @@ pub fn standing(event: &Value) -> String {
     match (event["objective"].as_f64(), event["disagreement"].as_f64()) {
         (Some(objective), _) => format!("objective {objective:.5}"),
         (None, Some(disagreement)) => format!("beliefs agree within {disagreement:.1e}"),
-        _ if event["event"] == "merging" => format!("merging small patches in {} tiles", number(&event["tiles_left"])),
-        (None, None) => format!("gap {}", percent(&event["gap"])),
+        _ if event["event"] == "merging" && !is_merged(event) => {
+            format!("merging small patches in {} tiles", number(&event["tiles_left"]))
+        }
+        (None, None) => format!("gap {}", percent(of_map(event, "gap"))),
     }
 }
 
@@ -191,6 +209,22 @@ converged in round 7, with a proven gap of 0.0431%
   time        1.23 s
   digest      c0ffee";
         assert_eq!(summary("converged"), expected);
+    }
+
+    #[test]
+    fn the_gap_of_a_merged_map_comes_before_the_solvers() {
+        let done = json!({
+            "status": "converged", "round": 7, "bound": 100, "score": 99, "gap": 0.0005, "digest": "c0ffee",
+            "written_score": 40, "written_gap": 0.03, "merged_pixels": 1200, "unmerged_patches": 3,
+        });
+        let summary = of_ending(&done);
+        assert!(
+            summary.starts_with("converged in round 7, with a proven gap of 3.00% after merging\n  score       40\n")
+        );
+        assert!(
+            summary.contains("before which the gap was 0.0500%") && summary.contains("unmerged    3 small patches")
+        );
+        assert_eq!(standing(&done), "gap 3.00%");
     }
 
     #[test]

@@ -6,6 +6,8 @@
 use seamline_model::Label;
 use serde::{Deserialize, Serialize};
 
+use super::fragments::RULED_OUT;
+
 /// The place of a piece's first pixel in the whole grid.
 pub(super) type PieceId = u64;
 
@@ -19,6 +21,9 @@ pub(super) struct Border {
     pub labels: Vec<Label>,
     /// Those of the tile's pass and of the one before, which its neighbour may still be in.
     pub bulletins: Vec<Bulletin>,
+    /// Only while tiles are [restoring](super::restoring): the labels along the seam before that, and so far.
+    pub first_rim: Vec<Label>,
+    pub restored_rim: Vec<Label>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -55,7 +60,12 @@ pub(super) struct Part {
     /// The other labels that it touches.
     pub beside: Vec<Label>,
     pub vote: Option<Vote>,
+    /// That of its patch in the pass before, if the patch was stuck then.
+    pub dead_end: Option<Situation>,
 }
+
+/// A small patch's pixels and its [choices](Patch::choices). While these stay, so does what it may join.
+pub(super) type Situation = (u64, Vec<Label>);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Vote {
@@ -68,6 +78,8 @@ pub(super) enum Vote {
 /// What becomes of a patch in one pass.
 pub(super) enum Verdict {
     Stay,
+    /// It has had its turn, and all its choices are forbidden.
+    Stuck,
     /// It takes the choice with this number.
     Join(usize),
 }
@@ -83,6 +95,10 @@ impl Border {
         let Bulletin { pieces, of_run, .. } = self.bulletin(0).expect("all tiles begin in the same round");
         let runs = self.runs.iter().zip(of_run);
         runs.flat_map(|(&length, &piece)| std::iter::repeat_n(pieces[piece as usize].label, length as usize)).collect()
+    }
+
+    pub fn has_left(&self, pass: u32) -> bool {
+        self.bulletins.last().is_some_and(|bulletin| bulletin.pass > pass)
     }
 
     pub fn is_final(&self) -> bool {
@@ -142,17 +158,41 @@ impl Patch {
         sorted(self.whole().into_iter().flatten().flat_map(|part| part.beside.iter().copied()).collect())
     }
 
+    pub fn situation(&self) -> Option<Situation> {
+        self.whole().map(|parts| (pixels_of(parts), self.choices()))
+    }
+
+    /// Its first piece, if it is known to have been stuck before in the same situation. It then takes no turn.
+    pub fn stuck_at(&self) -> Option<PieceId> {
+        let Patch::Open(parts) = self else { return None };
+        parts.first().filter(|part| part.dead_end.is_some() && part.dead_end == self.situation()).map(|part| part.id)
+    }
+
+    /// Whether it is known to stay as it is, whatever its neighbours do in this pass.
+    pub fn is_at_rest(&self) -> bool {
+        *self == Patch::Settled || self.stuck_at().is_some()
+    }
+
     /// `None` until enough is known.
-    pub fn verdict(&self) -> Option<Verdict> {
+    pub fn verdict(&self, are_kept_apart: impl Fn(Label, Label) -> bool) -> Option<Verdict> {
+        if self.stuck_at().is_some() {
+            return Some(Verdict::Stuck);
+        }
         if *self == Patch::Settled || self.whole()?.iter().any(|part| part.vote == Some(Vote::Wait)) {
             return Some(Verdict::Stay);
         }
-        let mut totals = vec![0; self.choices().len()];
+        let choices = self.choices();
+        let mut totals = vec![0; choices.len()];
         for part in self.whole()? {
             let Some(Vote::Costs(costs)) = &part.vote else { return None };
             totals.iter_mut().zip(costs).for_each(|(total, cost)| *total += cost);
         }
-        (0..totals.len()).min_by_key(|&choice| totals[choice]).map(Verdict::Join)
+        // The labels that it may take are also those that it will touch.
+        let is_allowed = |&choice: &usize| {
+            totals[choice] < RULED_OUT / 2 && !choices.iter().any(|&other| are_kept_apart(choices[choice], other))
+        };
+        let cheapest = (0..choices.len()).filter(is_allowed).min_by_key(|&choice| totals[choice]);
+        Some(cheapest.map_or(Verdict::Stuck, Verdict::Join))
     }
 }
 

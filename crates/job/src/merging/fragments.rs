@@ -83,6 +83,25 @@ fn runs<T: PartialEq>(values: &[T], width: usize) -> impl Iterator<Item = (usize
     })
 }
 
+/// The rows and columns, within a tile, of the pixels along one of its sides.
+pub(super) fn along(Rect { height, width, .. }: Rect, side: Side) -> impl Iterator<Item = (usize, usize)> {
+    (0..if side.is_upright() { height } else { width }).map(move |i| match side {
+        Side::Left => (i, 0),
+        Side::Top => (0, i),
+        Side::Right => (i, width - 1),
+        Side::Bottom => (height - 1, i),
+    })
+}
+
+/// The strength of the edge on one side of a pixel, in the planes of a tile that is so wide.
+pub(super) fn strength_towards(side: Side, (y, x): (usize, usize), width: usize, planes: &Planes) -> u32 {
+    let step = usize::from(side.is_first());
+    match side.is_upright() {
+        true => planes.across[y * (width + 1) + x + step],
+        false => planes.along[(y + step) * width + x],
+    }
+}
+
 impl Partition {
     pub fn of(labels: &[Label], rect: Rect) -> Partition {
         let (width, mut of_pixel) = (rect.width, Vec::with_capacity(labels.len()));
@@ -115,30 +134,10 @@ impl Partition {
         fragments
     }
 
-    /// The rows and columns of the pixels along a side.
-    fn along(&self, side: Side) -> impl Iterator<Item = (usize, usize)> + use<> {
-        let Rect { height, width, .. } = self.rect;
-        (0..if side.is_upright() { height } else { width }).map(move |i| match side {
-            Side::Left => (i, 0),
-            Side::Top => (0, i),
-            Side::Right => (i, width - 1),
-            Side::Bottom => (height - 1, i),
-        })
-    }
-
     /// The fragment and the length of each run along a side.
     pub fn rim(&self, side: Side) -> Vec<(u32, u32)> {
-        let all: Vec<_> = self.along(side).map(|(y, x)| self.of_pixel[y * self.rect.width + x]).collect();
+        let all: Vec<_> = along(self.rect, side).map(|(y, x)| self.of_pixel[y * self.rect.width + x]).collect();
         all.chunk_by(u32::eq).map(|run| (run[0], run.len() as u32)).collect()
-    }
-
-    /// The strength of the edge that leaves a pixel across a side of the tile.
-    fn strength_across(&self, side: Side, (y, x): (usize, usize), planes: &Planes) -> u32 {
-        let (step, width) = (usize::from(side.is_first()), self.rect.width);
-        match side.is_upright() {
-            true => planes.across[y * (width + 1) + x + step],
-            false => planes.along[(y + step) * width + x],
-        }
     }
 
     /// What the edges across a side cost, between these labels of the tile and those `beyond`.
@@ -150,14 +149,11 @@ impl Partition {
         grid: &dyn Grid,
         planes: &Planes,
     ) -> i128 {
-        let (cost_of, in_zeros) = (contact_costs(grid), grid.remainders().in_zeros);
+        let (edge_cost, width) = (edge_costs(grid, hole), self.rect.width);
         let cost = |((y, x), &other): ((usize, usize), &Label)| {
-            let (own, strength) = (labels[y * self.rect.width + x], self.strength_across(side, (y, x), planes));
-            let edge = Contact { ends: [0; 2], strength: strength.into(), edges: u32::from(strength > 0 || in_zeros) };
-            let ends = if side.is_first() { [own, other] } else { [other, own] };
-            if ends.map(Some).contains(&hole) { 0 } else { cost_of(&edge, ends) }
+            edge_cost(side, strength_towards(side, (y, x), width, planes), [labels[y * width + x], other])
         };
-        self.along(side).zip(beyond).map(cost).sum()
+        along(self.rect, side).zip(beyond).map(cost).sum()
     }
 
     /// Those of the fragments that are not settled. Without planes they have no strength.
@@ -189,9 +185,9 @@ impl Partition {
             add([self.of_pixel[pixel - width], self.of_pixel[pixel]], planes.map_or(0, |it| it.along[pixel]));
         }
         for (side, ghosts) in beyond {
-            for ((y, x), &ghost) in self.along(*side).zip(ghosts) {
+            for ((y, x), &ghost) in along(self.rect, *side).zip(ghosts) {
                 let (Some(ghost), own) = (ghost, self.of_pixel[y * width + x]) else { continue };
-                let strength = planes.map_or(0, |planes| self.strength_across(*side, (y, x), planes));
+                let strength = planes.map_or(0, |planes| strength_towards(*side, (y, x), width, planes));
                 add(if side.is_first() { [own, ghost] } else { [ghost, own] }, strength);
             }
         }
@@ -200,12 +196,14 @@ impl Partition {
 
     /// Those of each fragment that is not settled, for the labels that it is likely to be offered: the ones near it, and
     /// near a seam the `foreign` ones. That only saves reading the model again. All get the `wanted` ones.
+    /// See [`Scores::cost_of_run`](seamline_model::planes::Scores::cost_of_run) for `masked`.
     pub fn prices(
         &self,
         fragments: &[Fragment],
         contacts: &[Contact],
         [foreign, wanted]: [&[Label]; 2],
         planes: &Planes,
+        masked: f64,
     ) -> Vec<Prices> {
         type Labels = [u64; LABELS_MAX / 64];
         let union = |a: Labels, b: Labels| -> Labels { std::array::from_fn(|word| a[word] | b[word]) };
@@ -231,10 +229,20 @@ impl Partition {
         let mut prices: Vec<Prices> = near.into_iter().zip(fragments).map(listed).collect();
         for (y, columns) in runs(&self.of_pixel, self.rect.width) {
             for (label, price) in &mut prices[self.of_pixel[y * self.rect.width + columns.start] as usize] {
-                *price = price.saturating_add(planes.scores.cost_of_run(y, columns.clone(), *label));
+                *price = price.saturating_add(planes.scores.cost_of_run(y, columns.clone(), *label, masked));
             }
         }
         prices
+    }
+}
+
+/// The most that the edge on one side of a pixel costs, as a function of its strength, that pixel's label and the other's.
+pub(super) fn edge_costs(grid: &dyn Grid, hole: Option<Label>) -> impl Fn(Side, u32, [Label; 2]) -> i128 {
+    let (cost_of, in_zeros) = (contact_costs(grid), grid.remainders().in_zeros);
+    move |side, strength, [own, other]| {
+        let edge = Contact { ends: [0; 2], strength: strength.into(), edges: u32::from(strength > 0 || in_zeros) };
+        let ends = if side.is_first() { [own, other] } else { [other, own] };
+        if ends.map(Some).contains(&hole) { 0 } else { cost_of(&edge, ends) }
     }
 }
 

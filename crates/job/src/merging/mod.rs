@@ -2,8 +2,12 @@
 //!
 //! A *patch* is a set of pixels of one class that share sides. It is *small* if it has fewer pixels than its class needs,
 //! has no pin, and has some neighbour. In each *pass*, every small patch that is smaller than all the small ones beside it
-//! takes that class of its neighbours which costs the least score. No two such patches touch, so the costs are exact. The
-//! passes go on until no patch is small. Tiles have no part in that rule, so the result depends only on the labeling.
+//! takes that class of its neighbours which costs the least score. No two such patches touch, so the costs are exact. Tiles
+//! have no part in that rule, so the result depends only on the labeling.
+//!
+//! A patch takes no class that is ruled out in one of its pixels, or that the legend keeps apart from one of its
+//! neighbours. If its turn finds no other, it is *stuck*: it takes no turn and holds no neighbour back, until it grows or
+//! has other classes beside it. The passes go on until every small patch is stuck. Only the controller can see that.
 //!
 //! The passes run in further rounds of the same job, so they are shared out, saved and recovered like any others. The
 //! controller holds the solver's ending back, and tells the tiles its best round. That takes a lag to reach them, so each
@@ -15,10 +19,12 @@
 //! | `bulletin` | What tiles tell each other of the patches that cross their seams |
 //! | `tile` | One tile's part in the passes |
 //! | `parent` | What an update keeps of the map that it starts from |
+//! | `restoring` | What an update must undo of that map, to keep classes apart |
 
 mod bulletin;
 mod fragments;
 mod parent;
+mod restoring;
 mod tile;
 
 use std::ops::Range;
@@ -28,8 +34,10 @@ use bytes::Bytes;
 use seamline_model::codec::{self, Codec};
 use seamline_model::report::Digest;
 use seamline_model::{
-    Decision, Effort, Grid, InputError, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling, Turn,
+    Decision, Effort, Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling,
+    Turn,
 };
+use seamline_raster::ScoreKind;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -48,13 +56,32 @@ const PIXEL_STATE_BYTES: u64 = 128;
 const SOLVING: u8 = 0;
 const MERGING: u8 = 1;
 
+/// What a report says of the labels. The gap of the written map comes before that of the solver's.
+const FIGURES: [&str; 7] = ["written_gap", "written_score", "bound", "score", "gap", "digest", "written_digest"];
+
 /// A labeling, and then its passes.
 pub(crate) struct Merging {
-    pub program: Box<dyn Program>,
-    pub grid: Arc<dyn Grid>,
-    pub tiling: Tiling,
-    pub map: Map,
-    pub parent: Option<MergedParent>,
+    program: Box<dyn Program>,
+    grid: Arc<dyn Grid>,
+    tiling: Tiling,
+    map: Map,
+    parent: Option<MergedParent>,
+    /// For each pair of labels, whether they may not touch. It is empty if all may.
+    kept_apart: Vec<bool>,
+    /// A class is ruled out where its logit lies so far below the best.
+    masked: f64,
+}
+
+/// The controller begins each of the last two when no tile has changed in a round of the one before.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Phase {
+    #[default]
+    Solving,
+    /// Only in an update that keeps classes apart.
+    Restoring,
+    Passes,
+    /// The patches that are still small are stuck for good.
+    Closing,
 }
 
 /// A round, and the best one up to then. No other round up to then can become the best.
@@ -68,8 +95,10 @@ struct Checkpoint {
 struct Directive {
     solver: Bytes,
     checkpoint: Checkpoint,
-    /// Whether the solver has ended at that checkpoint.
-    is_solved: bool,
+    /// After solving, the checkpoint is the solver's last.
+    phase: Phase,
+    /// The round in which the controller has begun that.
+    since: Round,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -78,6 +107,14 @@ struct ControllerState {
     checkpoint: Checkpoint,
     /// The solver's `done` event.
     ending: Option<String>,
+    phase: Phase,
+    since: Round,
+}
+
+impl ControllerState {
+    fn directive(&self, solver: Bytes) -> Bytes {
+        Directive { solver, checkpoint: self.checkpoint, phase: self.phase, since: self.since }.into_bytes()
+    }
 }
 
 /// What tiles add up during the passes. One tile's is its note too.
@@ -86,10 +123,14 @@ struct Tally {
     tiles_left: u64,
     /// The last round in which anything changed.
     busy_round: Round,
+    /// That of that round.
+    phase: Phase,
     /// Of the tiles that are finished: the pixels that have changed, what that has cost, and the labels.
     pixels: i64,
     loss: i128,
     digest: Digest,
+    /// Their stuck patches.
+    unmerged: u64,
     /// In an update: the labels that differ from the parent's, and the dormant tiles that have some, in their order.
     relabeled: u64,
     woken: Vec<Rect>,
@@ -102,6 +143,8 @@ impl Tally {
         Tally {
             tiles_left: self.tiles_left + other.tiles_left,
             busy_round: self.busy_round.max(other.busy_round),
+            phase: self.phase.max(other.phase),
+            unmerged: self.unmerged + other.unmerged,
             pixels: self.pixels + other.pixels,
             loss: self.loss + other.loss,
             digest: self.digest.merge(other.digest),
@@ -134,6 +177,27 @@ fn solvers_record(record: &Record) -> (Record, Round) {
 }
 
 impl Merging {
+    pub fn new(
+        program: Box<dyn Program>,
+        grid: Arc<dyn Grid>,
+        tiling: Tiling,
+        map: Map,
+        parent: Option<MergedParent>,
+    ) -> Merging {
+        let mut kept_apart = Vec::new();
+        for (a, b) in map.legend.pairs_kept_apart() {
+            kept_apart.resize(LABELS_MAX * LABELS_MAX, false);
+            (kept_apart[a * LABELS_MAX + b], kept_apart[b * LABELS_MAX + a]) = (true, true);
+        }
+        // Only a network's scores are known to be nats.
+        let masked = if map.reading.contains_key("scores") { ScoreKind::MASKED_BELOW.into() } else { f64::INFINITY };
+        Merging { program, grid, tiling, map, parent, kept_apart, masked }
+    }
+
+    fn are_kept_apart(&self, a: Label, b: Label) -> bool {
+        self.kept_apart.get(usize::from(a) * LABELS_MAX + usize::from(b)) == Some(&true)
+    }
+
     fn hole(&self) -> Option<Label> {
         self.map.hole(self.tiling.shape().labels)
     }
@@ -172,7 +236,7 @@ impl Merging {
         Ok(Some(step))
     }
 
-    fn merge_patches(&self, turn: Turn<'_>, best: Round) -> Result<Option<Step>, InputError> {
+    fn merge_patches(&self, turn: Turn<'_>, best: Round, phase: Phase) -> Result<Option<Step>, InputError> {
         let has_begun = untagged(&turn.record.note, MERGING).is_some();
         if has_begun && turn.state.is_empty() {
             return Ok(None);
@@ -190,10 +254,8 @@ impl Merging {
         let mut tile =
             Tile { job: self, rect: self.tiling.rect(turn.tile), state, seams: slots.iter().map(seam).collect() };
         let mut borders = vec![Bytes::new(); neighbours.len()];
-        let note = |tally| tagged(&codec::encode(&Tally { busy_round: turn.round, ..tally }), MERGING);
-        if has_begun {
-            tile.advance()?;
-        } else {
+        let note = |tally| tagged(&codec::encode(&Tally { busy_round: turn.round, phase, ..tally }), MERGING);
+        if !has_begun {
             let (record, since) = solvers_record(turn.record);
             let mut history = History::from_bytes(split(turn.state).unwrap_or_default().1);
             history.push((since..turn.round, record.output));
@@ -204,7 +266,14 @@ impl Merging {
                 let record = Record { borders, note: note(Tally::default()), output: solved };
                 return Ok(Some(Step { record, ..Step::default() }));
             }
-            tile.begin(solved, inherited);
+            tile.take_up(solved, inherited);
+        }
+        match phase {
+            Phase::Solving => unreachable!("the solver has ended"),
+            Phase::Restoring => tile.restore(),
+            Phase::Passes if tile.has_begun() => tile.advance()?,
+            Phase::Passes => tile.charge_restored().map(|()| tile.begin())?,
+            Phase::Closing => tile.close(),
         }
 
         slots.iter().zip(&tile.seams).for_each(|(&(_, slot), seam)| borders[slot] = codec::encode(&seam.own));
@@ -223,6 +292,8 @@ impl Merging {
         if let Some(parent) = &self.parent {
             tally = tally.merge(parent.tally.clone());
             parent::amend_report(&mut done["update"], &tally);
+        } else {
+            done["unmerged_patches"] = tally.unmerged.into();
         }
         let (loss, depth) = (tally.loss, seamline_grid_labeling::depth(solver));
         let is_allowed = loss < RULED_OUT / 2;
@@ -230,8 +301,10 @@ impl Merging {
         let score = whole.map(Value::from).or_else(|| Some((done["score"].as_f64()? - loss as f64).into()));
         let widening = if loss == 0 { Some(0.0) } else { (depth > 0).then(|| loss as f64 / depth as f64) };
         let gap = done["gap"].as_f64().zip(widening).map(|(gap, widening)| (gap + widening).max(0.0));
-        done["written_score"] = score.filter(|_| is_allowed).into();
-        done["written_gap"] = gap.filter(|_| is_allowed).into();
+        let figures = done.as_object_mut().expect("an event is an object");
+        let first = figures.keys().position(|key| FIGURES.contains(&key.as_str())).unwrap_or(figures.len());
+        figures.shift_insert(first, "written_score".into(), score.filter(|_| is_allowed).into());
+        figures.shift_insert(first, "written_gap".into(), gap.filter(|_| is_allowed).into());
         done["written_digest"] = json!(tally.digest);
         done["merged_pixels"] = tally.pixels.into();
     }
@@ -265,18 +338,17 @@ impl seamline_model::Wrapper for Merging {
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let directive = Directive::from_bytes(turn.directive);
-        if directive.is_solved {
-            self.merge_patches(turn, directive.checkpoint.best)
-        } else {
-            self.solve(turn, directive)
+        match directive.phase {
+            Phase::Solving => self.solve(turn, directive),
+            phase => self.merge_patches(turn, directive.checkpoint.best, phase),
         }
     }
 
     fn effort(&self, turn: Turn<'_>) -> Effort {
         /// Guesses at a round that reads the model, and at any other.
         const PIXELS_A_MICRO: [usize; 2] = [8, 256];
-        let Directive { solver, checkpoint, is_solved } = Directive::from_bytes(turn.directive);
-        if !is_solved {
+        let Directive { solver, phase, since, .. } = Directive::from_bytes(turn.directive);
+        if phase == Phase::Solving {
             let (record, state) = (&solvers_record(turn.record).0, split(turn.state).unwrap_or_default().0);
             return match self.program.effort(Turn { directive: &solver, record, state, ..unwrapped(turn) }) {
                 // Its history may get shorter.
@@ -288,7 +360,8 @@ impl seamline_model::Wrapper for Merging {
             return Effort::Asleep;
         }
         let is_solved = |bytes: &Bytes| self.parent.is_none() || codec::decode::<Border>(bytes).is_solved;
-        let reads = turn.round == checkpoint.round + self.program.lag() + 1
+        let reads = phase == Phase::Passes
+            && turn.round == since + self.program.lag() + 1
             && turn.record.borders.first().is_none_or(is_solved);
         Effort::Awake {
             micros: 1 + (self.tiling.rect(turn.tile).area() / PIXELS_A_MICRO[usize::from(!reads)]) as u32,
@@ -322,25 +395,32 @@ impl seamline_model::Wrapper for Merging {
             if is_solved || round.is_multiple_of(self.program.lag()) {
                 state.checkpoint = Checkpoint { round, best: decision.best_round };
             }
-            let solver = if is_solved { Bytes::new() } else { decision.directive };
-            let directive = Directive { solver, checkpoint: state.checkpoint, is_solved }.into_bytes();
+            if is_solved {
+                let must_restore = self.parent.is_some() && !self.kept_apart.is_empty();
+                (state.phase, state.since) = (if must_restore { Phase::Restoring } else { Phase::Passes }, round);
+            }
+            let directive = state.directive(if is_solved { Bytes::new() } else { decision.directive });
             return Decision { controller_state: state.into_bytes(), directive, ..decision };
         };
         let mut done: Value = serde_json::from_str(ending).expect("the controller writes JSON");
         let tally = untagged(total, MERGING).map(codec::decode::<Tally>);
-        assert!(tally.as_ref().is_none_or(|tally| tally.busy_round == round), "merging has come to a standstill");
+        if tally.as_ref().is_some_and(|tally| tally.phase == state.phase && tally.busy_round < round) {
+            assert!(state.phase != Phase::Closing, "a tile has not closed");
+            state.phase = if state.phase == Phase::Restoring { Phase::Passes } else { Phase::Closing };
+            state.since = round;
+        }
         let tiles_left = tally.as_ref().map_or(self.tiling.tiles().into(), |tally| tally.tiles_left);
         tally.into_iter().filter(|_| tiles_left == 0).for_each(|tally| self.sum_up(&mut done, tally, &state.solver));
         let mut report = json!({"event": "merging", "round": round, "tiles_left": tiles_left});
-        for key in ["bound", "score", "gap", "digest", "written_score", "written_gap", "written_digest"] {
+        for key in FIGURES {
             done.get(key).into_iter().for_each(|value| report[key] = value.clone());
         }
         Decision {
-            controller_state: Bytes::copy_from_slice(states),
-            directive: Directive { solver: Bytes::new(), checkpoint: state.checkpoint, is_solved: true }.into_bytes(),
+            directive: state.directive(Bytes::new()),
             report: Some(report.to_string()),
             best_round: if tiles_left == 0 { round } else { state.checkpoint.best },
             ending: (tiles_left == 0).then(|| done.to_string()),
+            controller_state: state.into_bytes(),
         }
     }
 }

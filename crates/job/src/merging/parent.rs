@@ -85,4 +85,5 @@ pub(super) fn amend_report(update: &mut Value, tally: &Tally) {
     update["woken_tiles"] = update["woken_tiles"].as_u64().map(|count| count + tally.woken.len() as u64).into();
     update["extent"] = json!(own().chain(Rect::deserialize(&update["extent"])).reduce(hull));
     update["changed_pixels"] = tally.relabeled.into();
+    update["unmerged_patches"] = tally.unmerged.into();
 }

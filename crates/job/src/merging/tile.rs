@@ -3,20 +3,24 @@
 //! A tile begins a pass by posting its pieces along each seam. Once its neighbours have posted theirs, it describes its
 //! pieces, and votes for each as soon as it knows the size of that patch and of those beside it. When every one of its
 //! patches has a verdict, it relabels and begins the next pass. Nothing waits for the controller, or for far tiles.
+//!
+//! A tile whose small patches are all stuck stays in its pass until a neighbour leaves that.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use seamline_grid_labeling::{Merged, digest_of};
 use seamline_model::{InputError, Label, Planes, Rect, Side};
 use serde::{Deserialize, Serialize};
 
-use super::bulletin::{Border, Bulletin, Part, Patch, Piece, Verdict, Vote, sorted};
+use super::bulletin::{Border, Bulletin, Part, Patch, Piece, PieceId, Situation, Verdict, Vote, sorted};
 use super::fragments::{Beyond, Contact, Fragment, Partition, Prices, RULED_OUT, Sets, contact_costs};
 use super::parent::Inherited;
 use super::{Merging, Tally};
 use crate::masked::{joined, with_merged};
 
 /// The place of the inside among a tile's [losses](Merged::losses).
-const INSIDE: usize = 4;
+pub(super) const INSIDE: usize = 4;
 
 /// What a tile keeps while it has small patches.
 #[derive(Default, Serialize, Deserialize)]
@@ -24,6 +28,8 @@ pub(super) struct State {
     /// Its output in the solver's best round.
     solved: Bytes,
     inherited: Option<Inherited>,
+    /// The pixels that it has [restored](super::restoring), with their labels.
+    pub restored: Vec<(u32, Label)>,
     is_surveyed: bool,
     pass: u32,
     fragments: Vec<Fragment>,
@@ -33,7 +39,11 @@ pub(super) struct State {
     /// For each fragment, or none before the model has been read.
     prices: Vec<Prices>,
     /// What its part of the changes so far has cost, as in [`Merged`].
-    losses: [i128; 5],
+    pub losses: [i128; 5],
+    /// Its pieces whose patches were stuck in the pass before.
+    dead_ends: BTreeMap<PieceId, Situation>,
+    /// The patches that begin in it and have stayed stuck to the end.
+    unmerged: u64,
 }
 
 /// A seam, with the tile's own border and its neighbour's.
@@ -61,16 +71,23 @@ struct Pieces {
 
 impl Tile<'_> {
     /// Takes up the solver's labels or the parent's, without reading the model.
-    pub fn begin(&mut self, solved: Bytes, inherited: Option<Inherited>) {
-        let is_solved = !solved.is_empty();
-        let losses = inherited.as_ref().filter(|_| !is_solved).map_or([0; 5], |it| it.merged.losses);
+    pub fn take_up(&mut self, solved: Bytes, inherited: Option<Inherited>) {
+        let losses = inherited.as_ref().filter(|_| solved.is_empty()).map_or([0; 5], |it| it.merged.losses);
         self.state = State { solved, inherited, losses, ..State::default() };
-        let (labels, partition) = self.partition();
+    }
+
+    pub fn has_begun(&self) -> bool {
+        !self.state.fragments.is_empty()
+    }
+
+    /// Begins the first pass.
+    pub fn begin(&mut self) {
+        let ((labels, partition), is_solved) = (self.partition(), !self.state.solved.is_empty());
         self.state.fragments = partition.fragments(&labels);
         let all = sorted(self.state.fragments.iter().map(|fragment| fragment.label).collect());
         for seam in &mut self.seams {
             let (fragments, runs) = partition.rim(seam.side).into_iter().unzip();
-            seam.own = Border { runs, is_solved, labels: all.clone(), bulletins: Vec::new() };
+            seam.own = Border { runs, is_solved, labels: all.clone(), ..Border::default() };
             self.state.rims.push(fragments);
         }
         let pieces = self.pieces();
@@ -96,20 +113,41 @@ impl Tile<'_> {
                 }
             }
             self.post(&pieces);
-            if !has_heard || !self.relabel(&mut pieces) {
+            if !has_heard || self.is_idle(&pieces) || !self.relabel(&mut pieces) {
                 break;
             }
         }
         Ok(())
     }
 
+    /// Whether another pass would change nothing, and no neighbour needs one.
+    fn is_idle(&self, pieces: &Pieces) -> bool {
+        pieces.all[..pieces.pixels.len()].iter().all(|piece| piece.patch.is_at_rest())
+            && self.seams.iter().all(|seam| seam.own.is_final() || !seam.other.has_left(self.state.pass))
+    }
+
+    /// Settles its stuck patches, once all tiles are idle.
+    pub fn close(&mut self) {
+        let mut pieces = self.pieces();
+        let has_heard = self.add_ghosts(&mut pieces);
+        self.describe(&mut pieces);
+        assert!(has_heard && self.is_idle(&pieces), "merging has come to a standstill");
+        for piece in &mut pieces.all[..pieces.pixels.len()] {
+            self.state.unmerged += u64::from(piece.patch.stuck_at() == Some(piece.id));
+            piece.patch = Patch::Settled;
+        }
+        self.post(&pieces);
+    }
+
     /// What it has of the parent, if it is dormant in an update.
-    fn dormant(&self) -> Option<&Inherited> {
+    pub fn dormant(&self) -> Option<&Inherited> {
         self.state.inherited.as_ref().filter(|_| self.state.solved.is_empty())
     }
 
     pub fn is_finished(&self) -> bool {
-        (self.state.is_surveyed || self.dormant().is_none()) && self.state.fragments.iter().all(|it| it.is_settled)
+        self.has_begun()
+            && (self.state.is_surveyed || self.dormant().is_none())
+            && self.state.fragments.iter().all(|it| it.is_settled)
     }
 
     /// The output of a tile that is finished, and its part of the sums.
@@ -125,7 +163,8 @@ impl Tile<'_> {
             Some(_) => with_merged(&[], Some((&labels, &merged))),
         };
         let (pixels, loss) = (merged.pixels.into(), merged.losses.iter().sum());
-        let mut tally = Tally { pixels, loss, digest: digest_of(self.rect, &labels), ..Tally::default() };
+        let (unmerged, digest) = (self.state.unmerged, digest_of(self.rect, &labels));
+        let mut tally = Tally { pixels, loss, unmerged, digest, ..Tally::default() };
         if let Some(inherited) = &self.state.inherited {
             tally = tally.merge(inherited.replaced_by(&labels, self.dormant().is_some()));
         }
@@ -133,9 +172,15 @@ impl Tile<'_> {
     }
 
     /// The labels that it has begun with.
-    fn partition(&self) -> (Vec<Label>, Partition) {
+    pub fn first_labels(&self) -> Vec<Label> {
         let solved = || self.job.map.decode_labels(&with_merged(&self.state.solved, None), self.rect);
-        let labels = self.dormant().map(Inherited::written).or_else(solved).expect("an output of this job");
+        let mut labels = self.dormant().map(Inherited::written).or_else(solved).expect("an output of this job");
+        self.state.restored.iter().for_each(|&(pixel, label)| labels[pixel as usize] = label);
+        labels
+    }
+
+    fn partition(&self) -> (Vec<Label>, Partition) {
+        let labels = self.first_labels();
         let partition = Partition::of(&labels, self.rect);
         (labels, partition)
     }
@@ -230,8 +275,8 @@ impl Tile<'_> {
             self.find_contacts(pieces, partition, Some(self.planes(read)?));
         }
         let foreign: Vec<_> = self.seams.iter().flat_map(|seam| seam.other.labels.iter().copied()).collect();
-        let fresh =
-            partition.prices(&self.state.fragments, &self.state.contacts, [&foreign, wanted], self.planes(read)?);
+        let State { fragments, contacts, .. } = &self.state;
+        let fresh = partition.prices(fragments, contacts, [&foreign, wanted], self.planes(read)?, self.job.masked);
         self.state.prices.resize(fresh.len(), Prices::new());
         for (known, fresh) in self.state.prices.iter_mut().zip(fresh) {
             *known = sorted([std::mem::take(known), fresh].concat());
@@ -252,8 +297,9 @@ impl Tile<'_> {
         let meetings = self.meetings(pieces);
         let (own, ghosts) = pieces.all.split_at_mut(pieces.pixels.len());
         for (piece, &pixels) in own.iter_mut().zip(&pieces.pixels).filter(|(piece, _)| piece.patch != Patch::Settled) {
+            let (id, dead_end) = (piece.id, self.state.dead_ends.get(&piece.id).cloned());
             piece.patch =
-                Patch::Open(vec![Part { id: piece.id, pixels, links: Vec::new(), beside: Vec::new(), vote: None }]);
+                Patch::Open(vec![Part { id, pixels, links: Vec::new(), beside: Vec::new(), vote: None, dead_end }]);
         }
         for [piece, other] in meetings {
             let ghost = other.checked_sub(own.len()).map(|ghost| &ghosts[ghost]);
@@ -272,13 +318,14 @@ impl Tile<'_> {
 
     /// Votes for each of its pieces that it can. If it lacks the price of some labels, it gives those instead.
     fn vote(&self, pieces: &mut Pieces) -> Result<(), Vec<Label>> {
-        let ranks: Vec<_> = pieces.all.iter().map(|piece| piece.patch.rank()).collect();
+        let is_at_rest: Vec<_> = pieces.all.iter().map(|piece| piece.patch.is_at_rest()).collect();
+        let rank = |(piece, is_at_rest): (&Piece, &bool)| piece.patch.rank().filter(|_| !is_at_rest);
+        let ranks: Vec<_> = pieces.all.iter().zip(&is_at_rest).map(rank).collect();
         let own = &ranks[..pieces.pixels.len()];
         let mut votes: Vec<_> = own.iter().map(|rank| rank.map(|_| Vote::Costs(Vec::new()))).collect();
         for [piece, other] in self.meetings(pieces) {
             match (ranks[piece], ranks[other]) {
-                _ if pieces.all[other].patch == Patch::Settled
-                    || pieces.all[other].label == pieces.all[piece].label => {}
+                _ if is_at_rest[other] || pieces.all[other].label == pieces.all[piece].label => {}
                 (Some(own), Some(other)) if other < own => votes[piece] = Some(Vote::Wait),
                 (_, None) if votes[piece] != Some(Vote::Wait) => votes[piece] = None,
                 _ => {}
@@ -356,10 +403,13 @@ impl Tile<'_> {
     fn relabel(&mut self, pieces: &mut Pieces) -> bool {
         let old = Vec::from_iter(pieces.all.iter().map(|piece| piece.label));
         let own = &mut pieces.all[..pieces.pixels.len()];
-        let Some(verdicts) = own.iter().map(|piece| piece.patch.verdict()).collect::<Option<Vec<_>>>() else {
-            return false;
-        };
+        let verdict = |piece: &Piece| piece.patch.verdict(|a, b| self.job.are_kept_apart(a, b));
+        let Some(verdicts) = own.iter().map(verdict).collect::<Option<Vec<_>>>() else { return false };
+        self.state.dead_ends.clear();
         for (piece, verdict) in own.iter_mut().zip(verdicts) {
+            if let Verdict::Stuck = verdict {
+                self.state.dead_ends.extend(piece.patch.situation().map(|situation| (piece.id, situation)));
+            }
             if let Verdict::Join(choice) = verdict {
                 let Some(Part { vote: Some(Vote::Costs(costs)), .. }) = piece.part() else {
                     unreachable!("all have voted")

@@ -46,6 +46,9 @@ pub(crate) struct Index {
     /// confidence without the cost of change.
     #[serde(default)]
     pub keeps_masks: bool,
+    /// Whether pins and an earlier map have filled the pixels without data.
+    #[serde(default)]
+    pub fills_holes: bool,
     /// How its job has ended, if it had.
     pub status: Option<Status>,
     /// Of the labels that were proved, and of the map's.
@@ -86,6 +89,7 @@ impl Index {
             section_side,
             hashes_logits: true,
             keeps_masks: true,
+            fills_holes: true,
             status: None,
             digests: Default::default(),
             layers: None,

@@ -94,7 +94,9 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
 
     let layers = layers?;
     let all = || (0..tiling.tiles()).map(TileId);
-    let suspects = match index.layers.as_ref().filter(|_| !is_outdated) {
+    let may_fill = layers.iter().any(|layer| [Role::Pins, Role::Previous].contains(&layer.role));
+    let has_other_model = !index.fills_holes && about.map.has_holes && may_fill;
+    let suspects = match index.layers.as_ref().filter(|_| !is_outdated && !has_other_model) {
         Some(old) => suspects(tiling, model.corner(), [old, &layers]),
         None => all().collect(),
     };

@@ -78,7 +78,7 @@ struct JobFigures {
 
 impl From<JobView> for JobFigures {
     fn from(view: JobView) -> JobFigures {
-        let gap = view.report.and_then(|report| report["gap"].as_f64());
+        let gap = view.report.and_then(|report| report.get("written_gap").unwrap_or(&report["gap"]).as_f64());
         JobFigures { job: view.job, user: view.user, state: view.state, saved_round: view.saved_round, gap }
     }
 }

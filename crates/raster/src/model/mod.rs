@@ -9,6 +9,7 @@
 
 mod area;
 mod calibration;
+mod fill;
 mod filtered;
 mod guide;
 mod holes;
@@ -38,6 +39,7 @@ use crate::read::{STRIPE_BYTES, Scrutiny, TILE_SIDE};
 use crate::{Legend, Raster};
 pub use area::Area;
 pub use calibration::Calibration;
+pub use fill::Fill;
 use filtered::FilteredGrid;
 pub use guide::Guide;
 pub use holes::Holes;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::holes;
 use super::quantise::FLOOR;
 use super::wrapping::delegate;
+use crate::read::Opened;
 use crate::{Header, Legend, Raster, Stamps, rects};
 
 /// The most rows and columns whose offset is found at a time.
@@ -24,7 +25,7 @@ type Pin = (usize, Result<usize, InputError>);
 
 /// A raster that gives some pixels a class, as pins do.
 pub(super) struct ClassRaster {
-    pub image: Arc<dyn Image>,
+    pub image: Opened,
     labels: usize,
     /// By their codes.
     classes: Vec<Option<Label>>,
@@ -46,7 +47,7 @@ impl Pins {
         Raster::describe(name)?.laid_on(grid, model).map(Pins)
     }
 
-    /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole. The temperature is in
+    /// The grid in which a pinned pixel's other classes are ruled out. A hole that was not [filled](super::Fill) stays one. The temperature is in
     /// the grid's units.
     pub fn hold(
         &self,
@@ -55,8 +56,7 @@ impl Pins {
         legend: &Legend,
         temperature: f64,
     ) -> Result<Arc<dyn Grid>, InputError> {
-        let is_255_free = is_255_free(&self.0, legend, grid.shape().labels)?;
-        let pins = ClassRaster { is_255_free, ..ClassRaster::open(&self.0, grid.shape(), legend)? };
+        let pins = self.open(grid.shape(), legend)?;
         let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", pins.image.name())));
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
         let step = power_of_two(grid.score_shift() as i32);
@@ -68,6 +68,11 @@ impl Pins {
             );
         };
         Ok(Arc::new(Pinned { grid, pins, has_holes, least }))
+    }
+
+    pub(super) fn open(&self, shape: Shape, legend: &Legend) -> Result<ClassRaster, InputError> {
+        let is_255_free = is_255_free(&self.0, legend, shape.labels)?;
+        Ok(ClassRaster { is_255_free, ..ClassRaster::open(&self.0, shape, legend)? })
     }
 
     /// One for the pins in each cell of this side, for a model of so many labels.
@@ -94,7 +99,7 @@ fn is_free(pin: f32, is_255_free: bool) -> bool {
 impl ClassRaster {
     /// Opens one for a model of this shape.
     pub fn open(raster: &Raster, shape: Shape, legend: &Legend) -> Result<ClassRaster, InputError> {
-        let (image, labels) = (raster.open()?, shape.labels);
+        let (image, labels) = (raster.opened()?, shape.labels);
         if image.bands() != 1 || image.extent() != shape.rect() {
             let fix = "give one band of classes, with 255 where a pixel is free";
             return Err(InputError::Invalid(format!("{} does not fit the model; {fix}", image.name())));
@@ -106,7 +111,9 @@ impl ClassRaster {
     /// The pixels of `rect` that have a class, each with that.
     pub fn find(&self, rect: Rect) -> Result<impl Iterator<Item = Pin>, InputError> {
         let mut pins = Pixels::default();
-        self.image.read(rect, &mut pins)?;
+        if !self.image.is_void(rect)? {
+            self.image.read(rect, &mut pins)?;
+        }
         let class = move |i: usize, pin: f32| {
             let class = self.classes.get(pin as usize).copied().flatten().filter(|_| pin.fract() == 0.0);
             class.map(usize::from).ok_or_else(|| {

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use seamline_model::planes::{AREA, Builder, Plane, Rim, SIDE, Values, blocks_of, flags_of, raise};
 use seamline_model::{EDGE_UNITS_MAX, Grid, InputError, Label, Patch, Planes, Rect, Remainders, Steps};
-use seamline_model::{in_offset_units, vectorised};
+use seamline_model::{Image, in_offset_units, vectorised};
 use serde::{Deserialize, Serialize};
 
 use super::pins::ClassRaster;
@@ -21,7 +21,7 @@ use crate::read::TILE_SIDE;
 use crate::{Legend, Raster, rects};
 
 /// If classes are kept apart, no edge is weaker than the strongest over this. Or else they could touch at any sharp one.
-const WEAKEST: u32 = 32;
+pub(super) const WEAKEST: u32 = 32;
 
 /// The offsets of so many rectangles are kept from when their planes were made.
 const OFFSETS_KEPT: usize = 512;
@@ -102,6 +102,10 @@ impl Rules {
         let labels = grid.shape().labels;
         if legend.has_rules() {
             legend.check(labels).map_err(|why| InputError::Invalid(format!("the legend will not do: {why}")))?;
+        }
+        if legend.keeps_classes_apart() && self.gauge.edge_cost_max == 0.0 {
+            let why = "never_beside is a cost of borders, and here those cost nothing; give a smoothing above 0";
+            return Err(InputError::Invalid(why.into()));
         }
         let previous = self.previous.as_ref().map(|Previous { map, change_cost }| {
             if !(0.0..=Legend::NATS_MAX).contains(change_cost) {

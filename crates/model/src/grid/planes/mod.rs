@@ -354,6 +354,22 @@ impl Scores {
         }
     }
 
+    /// Gives some holes data: the score 0 for a label, and for the others so much less. Only floats can hold that cost.
+    pub fn fill(&mut self, fills: &[(usize, Label, f32)]) {
+        fn ties<T: Value>(sheet: &Sheet<T>, labels: usize, fills: &[(usize, Label, f32)]) -> Sheet<T> {
+            sheet.filled(labels, T::zeroed(), fills.iter().map(|&(pixel, label, _)| (pixel, (label, T::zeroed()))))
+        }
+        match &mut self.values {
+            _ if fills.is_empty() => {}
+            Values::Bytes(sheet, ..) => *sheet = ties(sheet, self.labels, fills),
+            Values::Words(sheet, _) => *sheet = ties(sheet, self.labels, fills),
+            Values::Floats(sheet, _) => {
+                let fills = fills.iter().map(|&(pixel, label, cost)| (pixel, (label, 0.0 - cost)));
+                *sheet = sheet.filled(self.labels, 0.0, fills);
+            }
+        }
+    }
+
     /// Whether each pixel is a hole, row by row. In a grid that has holes, those of 16-bit scores are the pixels at which
     /// the second label has the least.
     pub fn holes(&self) -> Vec<bool> {

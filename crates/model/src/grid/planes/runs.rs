@@ -41,9 +41,13 @@ fn mark_held<T: Value>(sheet: &Sheet<T>, counts: Option<fn(T) -> bool>, held: &m
 
 impl Scores {
     /// As [`Planes::cost_of`](super::Planes::cost_of), for some free pixels of one row that all have one label.
-    pub fn cost_of_run(&self, y: usize, columns: Range<usize>, label: Label) -> u64 {
+    /// It saturates if the label is ruled out, which a logit is that lies `masked` or more below its pixel's best.
+    pub fn cost_of_run(&self, y: usize, columns: Range<usize>, label: Label, masked: f64) -> u64 {
         let units = power_of_two(self.unit_bits());
-        let of_logits = |top: f32, own: f32| ((f64::from(top) - f64::from(own)) * units).ceil() as u64;
+        let of_logits = |top: f32, own: f32| {
+            let cost = f64::from(top) - f64::from(own);
+            if cost < masked { (cost * units).ceil() as u64 } else { u64::MAX }
+        };
         match &self.values {
             Values::Bytes(sheet, logits, _) => {
                 let logit = |byte: u8| logits.logits()[usize::from(byte)];

@@ -429,23 +429,46 @@ impl<T: Value> Sheet<T> {
 
     /// The same sheet with some pixels held at a label. They are given by their places in it, row by row.
     pub(super) fn pinned(&self, pins: &[(usize, Label)]) -> Sheet<T> {
+        self.rewritten(pins.iter().copied(), |builder, stack, pinned, pins| {
+            pins.iter().for_each(|&(pixel, label)| builder.plane_of(label)[pixel] = T::HELD);
+            builder.seal(*stack.holes, std::array::from_fn(|y| stack.held[y] | pinned[y]));
+        })
+    }
+
+    /// The same sheet in which some holes have data: the value `best` for one of so many labels, and another for the rest.
+    pub(super) fn filled(&self, labels: usize, best: T, fills: impl Iterator<Item = (usize, (Label, T))>) -> Sheet<T> {
+        self.rewritten(fills, |builder, stack, filled, fills| {
+            for label in (0..=Label::MAX).take(labels) {
+                let plane = builder.plane_of(label);
+                fills.iter().for_each(|&(pixel, (own, rest))| plane[pixel] = if label == own { best } else { rest });
+            }
+            let without = |mask: &Mask| std::array::from_fn(|y| mask[y] & !filled[y]);
+            builder.seal(without(stack.holes), without(stack.held));
+        })
+    }
+
+    /// Copies the blocks in which some pixels change, without those pixels' values, and has `end` finish each.
+    fn rewritten<C: Copy>(
+        &self,
+        changes: impl Iterator<Item = (usize, C)>,
+        end: impl Fn(&mut Builder<T>, Stack<'_, T>, Mask, &[(usize, C)]),
+    ) -> Sheet<T> {
         let mut by_block = vec![Vec::new(); self.blocks.len()];
-        for &(pixel, label) in pins {
+        for (pixel, change) in changes {
             let (y, x) = (pixel / self.width, pixel % self.width);
-            by_block[y / SIDE * self.width.div_ceil(SIDE) + x / SIDE].push((y % SIDE, x % SIDE, label));
+            by_block[y / SIDE * self.width.div_ceil(SIDE) + x / SIDE].push((y % SIDE * SIDE + x % SIDE, change));
         }
         let mut builder = Builder::new(self.height, self.width, 0);
-        for (index, pins) in by_block.iter().enumerate() {
-            if pins.is_empty() {
+        for (index, changes) in by_block.iter().enumerate() {
+            if changes.is_empty() {
                 builder.share(self, index);
                 continue;
             }
-            let (stack, mut pinned) = (self.stack_at(index), NO_PIXELS);
+            let (stack, mut changed) = (self.stack_at(index), NO_PIXELS);
             stack.planes().for_each(|(label, plane)| builder.add(label, plane));
-            pins.iter().for_each(|&(y, x, _)| pinned[y] |= 1 << x);
-            builder.clear(&pinned);
-            pins.iter().for_each(|&(y, x, label)| builder.plane_of(label)[y * SIDE + x] = T::HELD);
-            builder.seal(*stack.holes, std::array::from_fn(|y| stack.held[y] | pinned[y]));
+            changes.iter().for_each(|&(pixel, _)| changed[pixel / SIDE] |= 1 << (pixel % SIDE));
+            builder.clear(&changed);
+            end(&mut builder, stack, changed, changes);
         }
         builder.finish()
     }

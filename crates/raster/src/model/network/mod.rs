@@ -14,12 +14,15 @@ pub use filter::Filter;
 /// The classes that a network all but rules out share this much. With five classes that is what a byte of 0 stands for,
 /// so floats and bytes give much the same numbers.
 const DOUBT: f32 = 0.005;
-/// A logit so far below the best is no network's opinion, but a mask, such as -9999, -1e9 or minus infinity.
-const MASKED_BELOW: f32 = 9000.0;
 /// A sigmoid in floats may be rounded up to this.
 const SIGMOID_MAX: f32 = 1.01;
 /// With more classes than this the filter would cost more than all the rest, so weights do without it.
 pub(crate) const FEW_LABELS: usize = 32;
+
+impl ScoreKind {
+    /// A logit so far below the best is no network's opinion, but a mask, such as -9999, -1e9 or minus infinity.
+    pub const MASKED_BELOW: f32 = 9000.0;
+}
 
 /// How features are made of a network's scores. A weights file keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,13 +126,18 @@ impl Image for Network {
             self.stored.read(rect, &mut pixels)?;
         }
         let mut ruled_out = Vec::new();
-        if !pixels.values.iter().fold(false, |is_large, value| is_large | (value.abs() >= MASKED_BELOW / 2.0)) {
+        if !pixels
+            .values
+            .iter()
+            .fold(false, |is_large, value| is_large | (value.abs() >= ScoreKind::MASKED_BELOW / 2.0))
+        {
             return Ok(ruled_out);
         }
         for (stored, &is_valid) in pixels.values.chunks_exact(bands).zip(&pixels.valid) {
             let logits = if bands == 1 { &[0.0, stored[0]] } else { stored };
             let best = best_logit(logits);
-            ruled_out.extend(logits.iter().map(|logit| is_valid && best - logit.max(f32::MIN) >= MASKED_BELOW));
+            ruled_out
+                .extend(logits.iter().map(|logit| is_valid && best - logit.max(f32::MIN) >= ScoreKind::MASKED_BELOW));
         }
         Ok(ruled_out)
     }

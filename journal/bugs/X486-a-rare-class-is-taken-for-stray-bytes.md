@@ -16,3 +16,5 @@
 **Rightly refused.** To touch is not enough. A car whose pixels are all 223, on unsure ground, has the very bytes of percent with a small flag, in which over 2,000 other pixels have the class. The test now asserts that refusal.
 
 **Cost.** Percent that are never sure pass for bytes if three different flags or damaged bytes touch.
+
+**Undone in part.** That cost was [a wrong answer](X501-a-resampled-flag-passes-for-an-object.md). Only the votes still pass.

@@ -35,6 +35,8 @@ class Look:
     is_trusted: bool = False
     scores: str | None = None
     """What its values are said to be, if they are a network's output."""
+    bands: list[int] | None = None
+    """The places of the only bands that are read, if not all are."""
 
     @property
     def are_probabilities(self) -> bool:
@@ -50,6 +52,10 @@ class Look:
         if self.is_trusted or len(values) == 1 or not values.size:
             return
         sample = values[:, :: math.ceil(values.shape[1] / SAMPLE_SIDE), :: math.ceil(values.shape[2] / SAMPLE_SIDE)]
+        if self.bands:
+            if len(self.bands) == 1 or max(self.bands) >= len(sample):
+                return
+            sample = sample[self.bands]
         self.check_is_not_overmasked(sample.reshape(len(sample), -1))
         if coding.nodata is None and coding.valid_range is None and may_be_stacked(value):
             self.check_has_its_nodata(sample)

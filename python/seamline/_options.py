@@ -24,6 +24,7 @@ class Options(TypedDict, total=False):
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]
     scores: Literal["logits", "probabilities"]
+    bands: Union[int, str, Sequence[int]]
     trust_input: bool
     # How to read vector files, which only this package does
     field: str

@@ -59,7 +59,7 @@ mod _native {
         chunk::{Chunk, Spares},
         jobs::{Cluster, Places, create_credentials, run},
         legend::read_legend,
-        loan::{Loan, array_axes, array_coding, array_georeference},
+        loan::{Loan, array_axes, array_coding, array_georeference, band_places},
         main,
         raster::{Folder, Reader, read_text},
         results::{NewFile, classes, evaluate, georeference, is_current, save_raster},

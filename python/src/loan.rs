@@ -2,7 +2,7 @@
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use seamline_raster::{Array, ArrayMetadata, Axes, Coding, Meaning};
+use seamline_raster::{Array, ArrayMetadata, Axes, BandList, Coding, Meaning};
 
 use crate::buffer::{Buffer, element};
 
@@ -54,6 +54,12 @@ pub fn array_coding(metadata: &str, kind: &str) -> PyResult<PlainCoding> {
 pub fn array_georeference(metadata: &str, kind: &str) -> PyResult<(Option<String>, Option<[f64; 6]>)> {
     let Meaning { georef, .. } = parse(metadata)?.interpret(element(kind)?).map_err(PyValueError::new_err)?;
     Ok((georef.crs, georef.transform))
+}
+
+/// The places of the bands that the JSON of a keyword lists, counted from 0. `None` if it lists none.
+#[pyfunction]
+pub fn band_places(keyword: &str) -> Option<Vec<usize>> {
+    serde_json::from_str::<BandList>(keyword).ok().map(|bands| bands.places().to_vec())
 }
 
 fn parse(metadata: &str) -> PyResult<ArrayMetadata> {

@@ -71,3 +71,12 @@ def test_an_earlier_map_adds_nothing_to_the_confidence(calm, tmp_path, kind, rul
     own = (odds * np.exp([0, 0, rule.get("bias", 0)])[:, None, None])[:, 5:, 7:]
     wanted = np.take_along_axis(own / own.sum(0), np.load(tmp_path / "0.npy")[None], 0)[0]
     assert abs(found[0] - np.where(pins[0, 5:, 7:] == 1, 1, wanted)).max() < 0.001 and np.array_equal(*found)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_listed_bands_of_a_mosaic_give_the_same_bits_on_a_cluster(calm, tmp_path):
+    logits = rasters.speckled(0, 70, 300, 7)[1]
+    job = rasters.write_mosaic(tmp_path / "a.vrt", logits, [30], [100]), "--bands", "7,2-4", *rasters.LOGITS, "--tile", 48
+    alone = jobs.label(rasters.write(tmp_path / "only.tif", logits[[6, 1, 2, 3]]), *job[3:])
+    for upload in ((), ("--upload",)):
+        assert (jobs.label(*job, "--cluster", calm.folder, *upload).labels == alone.labels).all()

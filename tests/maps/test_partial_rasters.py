@@ -87,11 +87,12 @@ def test_the_advice_for_pins_or_truth_on_another_grid_fills_nothing_with_a_class
 def test_the_advice_for_a_guide_keeps_its_values_and_invents_no_edge(tmp_path, bands, kind, nodata):
     values = (100 + 20 * LOGITS[:bands]).astype(kind)
     values[-1, TRUTH == 0] = 0
+    values = values[:, ::2, ::2].repeat(2, 1).repeat(2, 2)
     model, is_covered = write(tmp_path / "a.tif", LOGITS), padded(np.zeros((30, 36)), 10, 20) == 0
-    finer = write(tmp_path / "finer.tif", values[:, 10:, 20:].repeat(2, 1).repeat(2, 2), transform=FINER, nodata=nodata)
+    coarser = write(tmp_path / "coarser.tif", values[:, 10::2, 20::2], transform=FINER @ Affine.scale(4), nodata=nodata)
     if bands == 4:
-        finer = follow(refusal(tmp_path, model, "--guide", finer), tmp_path / "without alpha.tif")
-    warped = follow(refusal(tmp_path, model, "--guide", finer), tmp_path / "warped.tif")
+        coarser = follow(refusal(tmp_path, model, "--guide", coarser), tmp_path / "without alpha.tif")
+    warped = follow(refusal(tmp_path, model, "--guide", coarser), tmp_path / "warped.tif")
     twin = write(tmp_path / "twin.tif", np.where(is_covered, np.float32(values), np.nan))
     found, wanted = (jobs.label(model, "--scores", "logits", "--guide", it).done["score"] for it in (warped, twin))
     assert found == wanted

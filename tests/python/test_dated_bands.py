@@ -16,6 +16,8 @@ PAIRS = [
     ("water_2023-May-01", "water_2023-Jun-01"),
     ("water_v1", "water_v2"),
     ("water v1.2", "water2024v3"),
+    ("water_may", "water_may_2024"),
+    ("water_2023_may", "water_june"),
     ("water_2023q1", "water_2024_Q2"),
 ]
 
@@ -44,6 +46,7 @@ def test_weights_for_one_band_take_a_later_one_of_that_class(first, later):
         ("water_v1", "trees_v1"),
         ("winter_wheat_2023", "spring_wheat_2023"),
         ("habitat3110", "habitat3130"),
+        ("mar", "bosque"),
         ("pm10", "pm25"),
     ],
 )

@@ -17,11 +17,21 @@ pub fn with_keywords(message: &str) -> String {
         let starts_word = respelled.is_empty() || respelled.ends_with([' ', '(']);
         let is_command = respelled.matches('`').count() % 2 == 1;
         match options.iter().find(|option| option.get_long() == Some(flag)) {
+            Some(_) if flag == "bands" && starts_word && !is_command => respelled += &with_list_of_bands(rest),
             Some(option) if starts_word && !is_command => respelled += &format!("{}={rest}", option.get_id()),
             _ => respelled += &format!("--{part}"),
         }
     }
     respelled.replace("= logits", "=\"logits\"").replace("= probabilities", "=\"probabilities\"")
+}
+
+/// The keyword for bands, with any list that begins the `rest` of a message as its text.
+fn with_list_of_bands(rest: &str) -> String {
+    let list = rest.split(' ').nth(1).unwrap_or_default().trim_end_matches([',', ';']);
+    match rest.strip_prefix(' ').filter(|_| list.starts_with(|first: char| first.is_ascii_digit())) {
+        Some(rest) => format!("bands=\"{list}\"{}", &rest[list.len()..]),
+        None => format!("bands={rest}"),
+    }
 }
 
 #[cfg(test)]
@@ -31,6 +41,7 @@ mod tests {
     #[test]
     fn only_the_options_of_a_job_are_respelled() {
         assert_eq!(with_keywords("say --scores logits, or --max-rounds"), "say scores=\"logits\", or max_rounds=");
+        assert_eq!(with_keywords("give --bands 3-5,7, or no --bands"), "give bands=\"3-5,7\", or no bands=");
         for kept in ["run `seamline jobs --cluster DIR`", "use rio warp --like", "/data/a--tile is missing"] {
             assert_eq!(with_keywords(kept), kept);
         }

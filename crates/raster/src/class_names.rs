@@ -69,14 +69,17 @@ pub(crate) fn subject(band: &str) -> Option<String> {
     let is_a_version = |word: &str| word.strip_prefix('v').is_some_and(|it| it.parse::<u32>().is_ok());
     let has_a_date = name.split(SEPARATORS).any(|word| digits(word) >= 4);
     let words = name.split(SEPARATORS).filter(|word| !has_a_date || 2 * digits(word) <= word.len());
-    let (mut subject, mut is_in_a_version) = (String::new(), false);
+    let (mut subject, mut months, mut is_in_a_version) = (String::new(), String::new(), false);
     for word in words.flat_map(around_a_year) {
         is_in_a_version = is_a_version(word) || (is_in_a_version && digits(word) == word.len());
-        if !(is_in_a_version || is_in(OF_ANY_CLASS, word) || (has_a_date && is_in(OF_A_YEAR, word))) {
+        if is_in(OF_A_YEAR, word) {
+            months.push_str(word);
+        } else if !is_in_a_version && !is_in(OF_ANY_CLASS, word) {
             subject.push_str(word);
         }
     }
-    subject.contains(char::is_alphabetic).then_some(subject)
+    // Such a word alone may be a class, as `mar` is in Spanish.
+    [subject].into_iter().chain((!has_a_date).then_some(months)).find(|words| words.contains(char::is_alphabetic))
 }
 
 /// What a word has before a year and after it, or else the whole word.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::class_names::{ClassNames, plain, spellings};
 use crate::model::network::{self, Filter, Network};
 use crate::read::Scrutiny;
-use crate::{BandOrder, Inputs, Legend, Raster, ScoreKind, ScoreRecipe, side_by_side};
+use crate::{BandList, BandOrder, Inputs, Legend, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// So many levels of folders below the scenes' own are searched for scenes that would be left out.
@@ -57,7 +57,9 @@ pub struct FeatureFiles {
 
 /// How some features are to be taken.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct FeatureReading {
+pub struct FeatureReading<'a> {
+    /// The only bands of theirs that are read, if not all are.
+    pub bands: Option<&'a BandList>,
     /// As a network's scores, or else as they are.
     pub scores: Option<ScoreRecipe>,
     /// Whether they are taken even if they look like something else.
@@ -188,6 +190,13 @@ impl ImageFile {
         }
     }
 
+    fn into_raster(self) -> Result<Raster, InputError> {
+        match self {
+            ImageFile::Raster(raster) => Ok(*raster),
+            ImageFile::Array(array) => Raster::of_array(&array),
+        }
+    }
+
     /// See [`Raster::into_image`].
     fn into_image(self) -> Result<ImageFile, InputError> {
         match self {
@@ -309,6 +318,10 @@ impl FeatureFiles {
         if let ImageFile::Array(array) = &features {
             array.check_has_bands()?;
         }
+        let features = match reading.bands {
+            Some(bands) => ImageFile::Raster(features.into_raster()?.with_bands(bands, reading.is_trusted)?.into()),
+            None => features,
+        };
         guide.iter().try_for_each(|guide| features.check_same_grid(guide))?;
         let rasters = guide.iter().chain([&features]).filter_map(ImageFile::raster);
         rasters
@@ -318,12 +331,8 @@ impl FeatureFiles {
         let Some(ScoreRecipe { kind, is_filtered }) = reading.scores else {
             return Ok(FeatureFiles { features: features.into_image()?, guide, scores: None, filter: None });
         };
-        let scores = match features {
-            ImageFile::Raster(raster) => *raster,
-            ImageFile::Array(array) => Raster::of_array(&array)?,
-        };
         let scrutiny = if reading.is_trusted { Scrutiny::Trusted } else { scrutiny };
-        let features = ImageFile::Raster(kind.take_with(scores, None, scrutiny)?.into());
+        let features = ImageFile::Raster(kind.take_with(features.into_raster()?, None, scrutiny)?.into());
         let filter = match &guide {
             Some(guide) if is_filtered && features.open()?.bands() <= network::FEW_LABELS => {
                 Filter::describe(&*guide.open()?)?

@@ -182,12 +182,15 @@ impl Model {
             return reading.map.scored(model, reading.purpose(temperature), reading.trust_input);
         }
         let mut plain = Model::describe_plain(model, reading, goal, settings)?;
-        // Scenes have used the legend, an image with weights the guide, and both the kind of scores.
+        // Scenes have used the legend, an image with weights the guide, and both the bands and the kind of scores.
         let mut rest = MapReading { focus: None, ..reading.map.clone() };
         match (&mut plain, rest.origins.remove("scenes")) {
             (Model::Scenes(scenes), Some(origin)) => scenes.survey.record["source"] = origin,
             (Model::Graph(graph), Some(origin)) => graph.record_source(origin),
             _ => {}
+        }
+        if matches!(plain, Model::Scenes(_) | Model::Weighted(_)) {
+            rest.bands = None;
         }
         match plain {
             Model::Scenes(_) if reading.annotations.is_some() => {

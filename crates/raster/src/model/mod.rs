@@ -130,7 +130,9 @@ impl ScoreKind {
             bands if header.doubts.may_have_classes_last => {
                 format!("{bands} bands; give one for each of 2 to {LABELS_MAX} classes, in the order (classes, y, x)")
             }
-            bands => format!("{bands} bands; give one for each of 2 to {LABELS_MAX} classes"),
+            bands => {
+                format!("{bands} bands; give one for each of 2 to {LABELS_MAX} classes, or choose those with --bands")
+            }
         };
         Err(InputError::Invalid(format!("{name} has {why}")))
     }

@@ -29,6 +29,8 @@ pub(super) struct BandSink<'a> {
     wants_bytes: bool,
     /// The type of the values, and the nodata value in full precision.
     stored_as: (Element, Option<f64>),
+    /// Whether it takes each of the bands that are still to come. It takes any beyond these.
+    is_taken: std::vec::IntoIter<bool>,
     take: &'a mut Take<'a>,
 }
 
@@ -36,7 +38,11 @@ type Take<'a> = dyn FnMut(Band<'_>, (Element, Option<f64>), &[Nodata]) + 'a;
 
 impl<'a> BandSink<'a> {
     fn new(wants_bytes: bool, take: &'a mut Take<'a>) -> BandSink<'a> {
-        BandSink { rules: Vec::new(), wants_bytes, stored_as: (Element::U8, None), take }
+        BandSink { rules: Vec::new(), wants_bytes, stored_as: (Element::U8, None), is_taken: Default::default(), take }
+    }
+
+    pub fn take_only(&mut self, is_taken: &[bool]) {
+        self.is_taken = Vec::from(is_taken).into_iter();
     }
 
     pub fn heed(&mut self, rule: Nodata) {
@@ -52,7 +58,9 @@ impl<'a> BandSink<'a> {
     }
 
     pub fn take(&mut self, band: Band<'_>) {
-        (self.take)(band, self.stored_as, &self.rules);
+        if self.is_taken.next().unwrap_or(true) {
+            (self.take)(band, self.stored_as, &self.rules);
+        }
     }
 }
 

@@ -123,6 +123,9 @@ pub(super) trait Decoder: Send + Sync + 'static {
         self.packed_bytes_max()
     }
 
+    /// See [`Values::leave_unread`](super::Values::leave_unread).
+    fn leave_unread(&mut self, _is_wanted: &[bool]) {}
+
     /// Does the waiting for the block whose pixels are `rect`.
     fn fetch(&self, rect: Rect) -> Result<Packed, InputError>;
 

@@ -7,9 +7,10 @@ use seamline_io::{Element, PerProcess};
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{LENT_SCHEME, Place, Stamp};
 
+use super::selection::hide_bands;
 use super::{Band, BandSink, Bytes, Source, Values, Version, precision};
 use crate::rects::interleave;
-use crate::{Axes, Meaning};
+use crate::{Axes, Meaning, Nodata};
 
 static LENT: PerProcess<BTreeMap<String, Arc<Array>>> = PerProcess::new(BTreeMap::new);
 
@@ -116,8 +117,15 @@ impl Array {
 
 impl Values for Arc<Array> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        self.read_shown(rect, pixels, &[], Nodata::Unset)
+    }
+
+    /// No array is part of a mosaic, so it has no other nodata value than its own.
+    fn read_shown(&self, rect: Rect, pixels: &mut Pixels, shown: &[bool], _: Nodata) -> Result<(), InputError> {
+        let mut stored = self.by_pixel(rect);
+        hide_bands(&mut stored, shown, self.meaning.element.size());
         pixels.resize(rect, self.shape[0]);
-        self.meaning.coding.decode(self.meaning.element, &self.by_pixel(rect), pixels, self.shape[0]);
+        self.meaning.coding.decode(self.meaning.element, &stored, pixels, self.shape[0]);
         Ok(())
     }
 

@@ -1,8 +1,11 @@
 //! The mistakes that a raster's look gives away, and the way round each.
 
+use std::ops::Range;
+
 use seamline_model::InputError;
 use seamline_store::Place;
 
+use crate::BandList;
 use crate::read::doubts::Unplaced;
 use crate::read::lent::is_lent;
 use crate::read::npy::is_npy;
@@ -25,6 +28,8 @@ pub(super) enum Mistake {
     IndicesAsImage,
     AlphaAsClass,
     BandAsAlpha,
+    /// Each of these runs of bands adds up as probabilities do, and all the bands do not.
+    OtherBands(Vec<Range<usize>>),
     /// Some pixels have this value in every band.
     UndeclaredNodata(f32),
     /// Its corners hold the logit 0 in every band.
@@ -40,8 +45,10 @@ pub(super) enum Mistake {
 }
 
 impl Mistake {
-    /// The error for the raster at `place`, which has so many bands.
-    pub fn refusal(self, place: &Place, bands: usize) -> InputError {
+    /// The error for the raster at `place`, which shows the bands that have these places in its files.
+    pub fn refusal(self, place: &Place, shown: &[usize]) -> InputError {
+        let bands = shown.len();
+        let listed = |run: Range<usize>| BandList::of(shown[run].to_vec()).expect("a run has bands").to_string();
         let with = |command: &str| match is_lent(place) || is_npy(place) {
             true => String::new(),
             false => format!(" with: {command} {} OUT.tif", place.for_gdal()),
@@ -89,10 +96,22 @@ impl Mistake {
                 format!("state its scale, 0.01 or else 1/255{}", translate("-a_scale 0.003921568")),
             ),
             Mistake::AlphaAsClass => {
-                let classes: String = (1..bands).map(|band| format!("-b {band} ")).collect();
+                let classes: String = shown[..bands - 1].iter().map(|place| format!("-b {} ", place + 1)).collect();
+                let as_mask = translate(&format!("{classes}-mask {}", shown[bands - 1] + 1));
                 (
                     "its last band looks like an alpha band, which as a class would win everywhere".into(),
-                    format!("make a mask of that band{}", translate(&format!("{classes}-mask {bands}"))),
+                    format!("leave that band out by --bands {}, or make a mask of it{as_mask}", listed(0..bands - 1)),
+                )
+            }
+            Mistake::OtherBands(runs) => {
+                let runs = Vec::from_iter(runs.into_iter().map(listed));
+                let each = if runs.len() > 1 { " each" } else { "" };
+                (
+                    format!(
+                        "its bands {}{each} add up as probabilities do, but all {bands} bands do not, so some are no classes",
+                        runs.join(" and ")
+                    ),
+                    format!("take only the probabilities, with --bands {}", runs[0]),
                 )
             }
             Mistake::UndeclaredNodata(value) => (

@@ -123,6 +123,9 @@ impl View {
         if self.is_opaque {
             source.values.make_opaque();
         }
+        if let Nodata::InAll(value) = blank {
+            source.values.see_through(super::vrt::Blank { value, classes: header.bands });
+        }
         if self.alpha.is_some() || ![Nodata::Unset, source.values.nodata()].contains(&blank) {
             let (place, values) = (place.clone(), source.values);
             source.values = Box::new(Viewed { place, values, bands: own.bands, alpha: self.alpha, blank });
@@ -169,7 +172,7 @@ impl Viewed {
             Some(AlphaBand::Mask) => take_alpha(values, valid, self.bands),
             Some(AlphaBand::MaskAndBand) => pixels.for_each(|(pixel, valid)| *valid &= pixel[last].into() != 0.0),
             Some(AlphaBand::Unsettled) if pixels.any(|(pixel, valid)| *valid && is_opaque_and_full(pixel)) => {
-                return Err(super::mistake::Mistake::AlphaAsClass.refusal(&self.place, self.bands));
+                return Err(super::mistake::Mistake::AlphaAsClass.refusal(&self.place, &Vec::from_iter(0..self.bands)));
             }
             _ => {}
         }

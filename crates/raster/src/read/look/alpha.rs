@@ -56,9 +56,12 @@ impl LastBand {
         self.opaque > self.alone && 10 * self.superfluous >= 9 * (self.lit - self.alone)
     }
 
+    fn is_clear_or_opaque(&self) -> bool {
+        self.opaque > 0 && 100 * self.opaque >= 99 * self.not_zero
+    }
+
     pub fn is_a_mask(&self) -> bool {
-        let is_clear_or_opaque = self.opaque > 0 && 100 * self.opaque >= 99 * self.not_zero;
-        self.follows_all_classes() || (is_clear_or_opaque && 10 * self.rivalled >= self.opaque)
+        self.follows_all_classes() || (self.is_clear_or_opaque() && 10 * self.rivalled >= self.opaque)
     }
 }
 
@@ -93,7 +96,8 @@ impl Tally for LastBand {
     fn verdict(&self) -> Verdict {
         match if self.is_watched { self.lit } else { self.pixels } {
             0 => Verdict::Open,
-            _ if self.is_a_mask() => Verdict::Mistaken(Mistake::AlphaAsClass),
+            // Any other band beside all the classes is a matter for `runs`.
+            _ if self.is_a_mask() && self.is_clear_or_opaque() => Verdict::Mistaken(Mistake::AlphaAsClass),
             _ => Verdict::Sound,
         }
     }

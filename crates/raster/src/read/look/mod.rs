@@ -7,6 +7,7 @@ mod alpha;
 mod collar;
 mod layout;
 mod patches;
+mod runs;
 mod sample;
 mod scores;
 
@@ -17,6 +18,7 @@ use super::mistake::Mistake;
 use super::view::{AlphaBand, Blank, View};
 use alpha::LastBand;
 use layout::StaleRange;
+use runs::Runs;
 use sample::{Tally, Verdict};
 use scores::{LogitsOfClasses, OneByte, OneLogit, ProbabilitiesOfClasses, UndeclaredNodata};
 
@@ -101,7 +103,7 @@ impl Raster {
             (false, 1) => Box::new(OneByte::new(header)),
             (false, _) => Box::new(ProbabilitiesOfClasses::new(header)),
         };
-        let mut undeclared = UndeclaredNodata::default();
+        let (mut undeclared, mut runs) = (UndeclaredNodata::default(), Runs::new(header.bands));
         let is_seen_whole = match (is_trusted, is_called_alpha) {
             (true, false) => false,
             (true, true) => self.sample(&image, window, &mut [&mut last])?,
@@ -109,7 +111,7 @@ impl Raster {
                 self.check_look()?;
                 self.judge(layout::of_bands(&self, &image)?)?;
                 last.is_watched = is_called_alpha;
-                self.sample(&image, window, &mut [&mut last, &mut *by_kind, &mut undeclared])?
+                self.sample(&image, window, &mut [&mut last, &mut *by_kind, &mut undeclared, &mut runs])?
             }
         };
         if is_called_alpha && last.follows_all_classes() {
@@ -123,7 +125,9 @@ impl Raster {
         }
         if !is_trusted {
             let of_kind = if is_left_to_others { Verdict::Open } else { by_kind.verdict() };
-            [last.verdict(), undeclared.verdict(), of_kind].into_iter().try_for_each(|it| self.judge(it))?;
+            [last.verdict(), undeclared.verdict(), runs.verdict(), of_kind]
+                .into_iter()
+                .try_for_each(|it| self.judge(it))?;
         }
         if are_logits && !is_trusted {
             self.judge(collar::of_zeros(&self, &image, window)?)?;
@@ -154,6 +158,6 @@ impl Raster {
     }
 
     fn refusal(&self, mistake: Mistake) -> InputError {
-        mistake.refusal(&self.place, self.header.bands)
+        mistake.refusal(&self.place, &self.shown_bands())
     }
 }

@@ -1,23 +1,25 @@
 //! Whether values are the kind of score that they are said to be.
 
-use std::collections::BTreeSet;
-
 use super::patches::Patches;
 use super::{Mistake, Tally, Verdict};
 use crate::Header;
 
 /// Fewer pixels than this can look like anything.
-const PIXELS_MIN: u64 = 16;
+pub(super) const PIXELS_MIN: u64 = 16;
 
 /// What the probabilities of a pixel add up to, in the units in which people store them.
-const TOTALS: [f32; 6] = [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0];
+pub(super) const TOTALS: [f32; 6] = [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0];
 
 /// Resampling and rounding take a probability so far beyond its range, as a part of that.
 const OVERSHOOT_MAX: f32 = 0.001;
 
 /// Percent may come with so many different flags, and with a damaged pixel among so many that favour the class.
 const FLAGS_MAX: usize = 12;
-const STRAYS_ONE_IN: u64 = 64;
+const STRAYS_ONE_IN: u64 = 32;
+
+/// Ground is unsure if one of so many pixels would have the class as percent. Fewer high pixels on it show no scale.
+const UNSURE_ONE_IN: u64 = 1000;
+const OBJECT_PIXELS_MIN: u64 = 256;
 
 /// The steps of one more voter are those of percent that were rounded to fives.
 const VOTERS_MAX: usize = 50;
@@ -169,10 +171,6 @@ pub(super) struct OneByte {
     /// The pixels with each value.
     counts: [u64; 256],
     patches: Patches,
-    /// The pixel before this one in its row, or 0.
-    previous: u8,
-    /// The values from 128 up that lie beside another such value. Damage is scattered, and a flag is flat.
-    shades: BTreeSet<u8>,
 }
 
 impl OneByte {
@@ -183,8 +181,6 @@ impl OneByte {
             is_in_percent: header.doubts.is_in_percent,
             counts: [0; 256],
             patches: Patches::default(),
-            previous: 0,
-            shades: BTreeSet::new(),
         }
     }
 
@@ -223,39 +219,34 @@ impl OneByte {
         self.counts[100] == 0 && (2..=VOTERS_MAX).any(fits)
     }
 
-    /// Whether it would be percent but for some flags, some damaged pixels or the overshoot of resampling. A probability
-    /// out of 255 passes through 100 as through any other value.
+    /// Whether it could be percent but for flags, their resampled rims, damaged pixels or an overshoot. A small object
+    /// on unsure ground has the same bytes as such a flag, so it must state its scale too.
     fn has_only_strays_above_100(&self) -> bool {
-        let (below, above) = (self.count(91, 100), self.count(101, 110));
-        let is_smooth = below.min(above) > 0 && below <= PIXELS_MIN + (8 * above).min(2 * self.count(81, 90));
-        let breaks_off = below >= 4 * PIXELS_MIN && self.distinct(91, 100) >= 8 && self.distinct(101, 110) <= 2;
-        let (beyond, high) = (self.count(101, 255), self.count(128, 255));
-        let is_an_object = self.shades.len() > 2 && !self.piles_up();
-        let are_few = (self.piles_up() && STRAYS_ONE_IN * high <= below)
-            || (beyond < PIXELS_MIN && STRAYS_ONE_IN * beyond.saturating_sub(1) + PIXELS_MIN <= self.count(51, 100));
-        (!self.has_many_high_values() && (self.is_in_percent || breaks_off))
-            || (are_few && !is_smooth && !is_an_object && !self.holds_votes())
+        let [before, below, above] = [81, 91, 101].map(|least| self.count(least, least + 9));
+        // A probability out of 255 passes through 100 as through any other value.
+        let breaks_off = below >= 4 * PIXELS_MIN
+            && self.distinct(91, 100) >= 8
+            && (self.distinct(101, 110) <= 2 || (below >= 4 * above && below * below >= 2 * before * above));
+        let beyond = self.count(101, 255);
+        let is_unsure = UNSURE_ONE_IN * self.count(51, 100) >= self.count(0, 255);
+        let are_few = (self.piles_up() || beyond < if is_unsure { OBJECT_PIXELS_MIN } else { PIXELS_MIN })
+            && STRAYS_ONE_IN * beyond.saturating_sub(1) + PIXELS_MIN <= self.count(51, 100);
+        breaks_off || (self.is_in_percent && !self.has_many_high_values()) || (are_few && !self.holds_votes())
     }
 }
 
 impl Tally for OneByte {
     fn add(&mut self, pixel: &[f32]) {
-        let value = pixel[0] as u8;
-        self.counts[usize::from(value)] += 1;
-        self.patches.add(value);
-        if value != self.previous && value.min(self.previous) >= 128 {
-            self.shades.extend([value, self.previous]);
-        }
-        self.previous = value;
+        self.counts[usize::from(pixel[0] as u8)] += 1;
+        self.patches.add(pixel[0] as u8);
     }
 
     fn add_hole(&mut self, _: &[f32]) {
-        self.end_row();
+        self.patches.interrupt();
     }
 
     fn end_row(&mut self) {
         self.patches.interrupt();
-        self.previous = 0;
     }
 
     /// The bytes of a rare class thin out towards their greatest. Percent pile up below 100, and end there, but for flags.

@@ -250,6 +250,15 @@ impl Decoder for TiffImage {
         self.longest_block
     }
 
+    /// Such planes then count as left out of a sparse file. The library would read them all the same.
+    fn leave_unread(&mut self, is_wanted: &[bool]) {
+        if self.planes > 1 && self.is_plain() {
+            let in_plane = self.chunks.len() / self.planes;
+            let planes = self.chunks.chunks_exact_mut(in_plane).zip(is_wanted);
+            planes.filter(|(_, is_wanted)| !**is_wanted).for_each(|(plane, _)| plane.fill(0..0));
+        }
+    }
+
     fn fetch(&self, rect: Rect) -> Result<Packed, InputError> {
         let ranges: Vec<_> = self.chunks_in(rect).map(|(plane, y)| self.chunk_at(plane, y, rect.left)).collect();
         // The library fetches for itself.

@@ -70,6 +70,16 @@ pub(super) fn settle(plan: &mut Plan, files: &[(usize, Arc<Naming>)]) -> Result<
     Ok(())
 }
 
+/// Gives some bands of a mosaic the names that its files agree on, if only other bands lacked a name of their own.
+pub(in crate::read) fn name_selected_bands(header: &mut Header) {
+    if let [names] = &header.doubts.other_names[..]
+        && header.names.iter().all(String::is_empty)
+        && BTreeSet::from_iter(names).len() == header.bands
+    {
+        header.names = header.doubts.other_names.remove(0);
+    }
+}
+
 fn classes_of<'a>(files: impl Iterator<Item = (&'a Piece, &'a Naming)>) -> Result<ClassNames, InputError> {
     let mut classes = ClassNames::default();
     for (piece, naming) in files {

@@ -89,6 +89,7 @@ fn seen_through(inner: &Piece, plan: &Plan, outer: &Piece) -> Result<Option<Piec
         place: inner.place.clone(),
         stamp: None,
         number: 0,
+        selection: None,
         rect,
         shift: [0, 1].map(|axis| inner.shift[axis] + outer.shift[axis]),
         nodata: nodata.ok_or("it and the VRTs within it have more than three nodata values")?,

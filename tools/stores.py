@@ -6,6 +6,7 @@ import datetime
 import functools
 import http.client
 import http.server
+import io
 import ipaddress
 import logging
 import os
@@ -25,6 +26,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from moto.server import create_backend_app
 from werkzeug.serving import make_server
+from werkzeug.wsgi import get_input_stream
 
 logging.getLogger("werkzeug").setLevel(logging.ERROR)
 
@@ -136,7 +138,18 @@ def s3(bucket, heeds_conditions=True):
             return refuse(respond, "404 Not Found", "NoSuchUpload")
         return moto(request, with_generation(request, respond))
 
-    with serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:
+    turns = collections.defaultdict(threading.Lock)
+
+    def in_turn(request, respond):
+        """moto checks a condition and then writes, so two requests side by side could both create one object."""
+        if request["REQUEST_METHOD"] in ("GET", "HEAD") or not {"HTTP_IF_MATCH", "HTTP_IF_NONE_MATCH", "HTTP_X_GOOG_IF_GENERATION_MATCH"} & request.keys():
+            return app(request, respond)
+        # A client that stops in the middle of its request must hold up no other.
+        request["wsgi.input"] = io.BytesIO(get_input_stream(request).read())
+        with turns[request["PATH_INFO"]]:
+            return app(request, respond)
+
+    with serving(make_server("127.0.0.1", 0, in_turn, threaded=True)) as port:
         yield S3(port, bucket)
 
 

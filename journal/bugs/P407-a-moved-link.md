@@ -6,8 +6,10 @@
 
 **The cause.** GDAL looks for a link's sidecar beside the link, so we put a second link there. That was made only if its name was free.
 
-**The fix.** An install removes a sidecar beside the link that leads to another map's.
+**The first fix** removed a second link that led to another map's sidecar, at the next install. From `ln -sf` until that run the link was still stale, and no program of ours runs then. A link cannot name "the other link's target, with a suffix".
 
-**Open.** From `ln -sf` until the next run, the second link is stale, and no program of ours runs then. A link cannot name "the other link's target, with a suffix". Without it, QGIS would show no class names through a link, and could lack the CRS.
+**The fix.** We make no second link, and an install removes one that it finds. No class names are better than wrong ones.
 
-**Test.** `test_a_link_that_was_pointed_elsewhere_shows_that_maps_class_names`.
+**The cost.** Through a link, GDAL shows a `.tif` without its class names, and without its CRS if that is one of the few that only the sidecar holds. The target has both, and so does a link to a `.vrt`.
+
+**Tests.** `test_a_link_that_was_pointed_elsewhere_shows_no_other_maps_class_names` and `test_a_run_removes_the_link_to_a_sidecar_that_an_earlier_release_has_made`.

@@ -157,7 +157,8 @@ impl Log {
         let (names, kept) =
             both(storage.width(), || storage.entries(&layout.records()), || storage.entries(&layout.all_kept()))?;
         let last = names.iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok()).max();
-        let record = last.map(|number| self.record(number)).transpose()?.flatten();
+        let unread = |number| io::Error::other(format!("{} is listed, but cannot be read", layout.record(number)));
+        let record = last.map(|number| self.record(number)?.ok_or_else(|| unread(number))).transpose()?;
         let base = kept.iter().filter_map(|name| number_in(name)?.checked_add(1)).max().unwrap_or(0);
         let tail = record.map_or_else(|| State { base, ..State::empty(random() as u32) }, |record| record.state);
         Ok(Log { tail: tail.into(), ..self.clone() })

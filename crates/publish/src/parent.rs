@@ -8,10 +8,10 @@ use seamline_io::OutputError;
 use seamline_store::Place;
 
 use crate::draft::{Contents, Draft, Part};
-use crate::files;
+use crate::files::{self, Files};
 use crate::log::Log;
 use crate::state::{Area, Folder, Version};
-use crate::storage::{Detail, each};
+use crate::storage::{Detail, both, each};
 
 /// So many files are carried over at once in a store. Each is held whole meanwhile.
 const FILES_AT_ONCE: usize = 128;
@@ -31,10 +31,10 @@ pub struct Parent {
 }
 
 impl Log {
-    /// Its last version, once that is installed. `None` if there is none.
+    /// Its last version, once its install has ended. `None` if there is none. That OUT shows it is for the caller to check.
     pub fn parent(&self) -> Result<Option<Parent>, OutputError> {
         let log = self.finish_install()?;
-        let Some(version) = log.current().filter(|it| it.stamps.is_some()).cloned() else { return Ok(None) };
+        let Some(version) = log.current().cloned() else { return Ok(None) };
         let list = |folder: &&Folder| log.storage.files(&log.place_of(folder), Detail::Sizes);
         let listings = each(log.storage.width(), &version.folders, list).map_err(|cause| log.refused(cause))?;
         let mut parts = [BTreeMap::new(), BTreeMap::new()];
@@ -63,19 +63,43 @@ impl Parent {
         self.log.successor_of(&self.version).unwrap_or(error)
     }
 
+    /// Whether its parts were gone before its install was recorded. OUT may show it all the same.
+    pub fn is_lost(&self) -> bool {
+        self.version.stamps.is_none()
+    }
+
     /// Whether the files at OUT, and its pieces, have the very bytes that were published.
     pub fn is_as_written(&self) -> Result<bool, OutputError> {
-        let storage = &self.log.storage;
-        let check = |folder: &Option<&Folder>| match folder {
-            Some(it) => Ok(files::stamps(&storage.files(&self.log.place_of(it), Detail::Tags)?).map == it.stamp),
-            None => {
-                let found = files::stamps(&self.log.shown(&self.log.tail, Detail::Tags)?);
-                Ok(!self.version.is_foreign && self.version.stamps.as_ref().is_some_and(|it| it.map == found.map))
+        let Log { storage, tail, .. } = &self.log;
+        let at_out = || {
+            let found = storage.map(self.log.place(), Detail::Tags)?;
+            let is_written = |found: &Files| {
+                !self.version.is_foreign
+                    && self.version.stamps.as_ref().is_some_and(|it| it.map == files::stamps(found).map)
+            };
+            if is_written(&found) {
+                return Ok(true);
             }
+            // The log is read after the listing, so that it knows each writer whose placed chunks are in that.
+            let latest = self.log.follow(tail.at.number + 1, |_| {})?;
+            Ok(is_written(&self.log.placed(latest.as_ref().unwrap_or(tail), &found, None)?.hidden_from(found)))
         };
-        let pieces = self.version.folders.iter().filter(|folder| folder.area == Area::Pieces);
-        let checked = each(storage.width(), pieces.map(Some).chain([None]), check);
-        Ok(!checked.map_err(|cause| self.log.failed(cause))?.contains(&false))
+        let checked = both(storage.width(), at_out, || self.has_unchanged(Area::Pieces));
+        Ok(checked.map_err(|cause| self.log.failed(cause))? == (true, true))
+    }
+
+    /// The same for its extras.
+    pub fn has_its_extras_as_written(&self) -> Result<bool, OutputError> {
+        self.has_unchanged(Area::Extras).map_err(|cause| self.log.failed(cause))
+    }
+
+    fn has_unchanged(&self, area: Area) -> io::Result<bool> {
+        let storage = &self.log.storage;
+        let check = |folder: &&Folder| {
+            Ok(files::stamps(&storage.files(&self.log.place_of(folder), Detail::Tags)?).map == folder.stamp)
+        };
+        let folders = self.version.folders.iter().filter(|folder| folder.area == area);
+        Ok(!each(storage.width(), folders, check)?.contains(&false))
     }
 
     /// The paths of the files in OUT, if that is a folder.
@@ -156,6 +180,16 @@ impl Parent {
 }
 
 impl Draft {
+    /// Up to so many of the first bytes of each of some parts, as they are stored.
+    pub fn read_heads(&self, parts: &[Part], bytes_max: u64) -> Result<Vec<Vec<u8>>, OutputError> {
+        let read = |part: &&Part| {
+            let mut head = Vec::new();
+            self.log.storage.open(&self.place_of(part), bytes_max)?.take(bytes_max).read_to_end(&mut head)?;
+            Ok(head)
+        };
+        each(self.log.storage.width(), parts, read).map_err(|cause| self.log.failed(cause))
+    }
+
     /// Gives some parts of one folder the content of files that an earlier version has. On a disk they become links, if
     /// they can. Those in OUT never do: a program that edits one in place would edit the earlier version too.
     pub fn carry_over(&self, parts: &[(Part, Place)]) -> Result<(), OutputError> {

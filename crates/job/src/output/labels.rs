@@ -73,8 +73,12 @@ pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threa
     if parent.is_as_written()? || (finds_them(any_reader(parent, index)) && finds_them(own_reader(parent, index))) {
         return Ok(());
     }
+    let why = match parent.is_lost() {
+        true => "its last version was lost or edited before it was in place",
+        false => "another program has edited, rewritten or removed it",
+    };
     Err(parent.unless_replaced(OutputError::Unusable(format!(
-        "{} cannot be updated: another program has edited, rewritten or removed it, so its proof no longer holds; \
+        "{} cannot be updated: {why}, so its proof no longer holds; \
          give corrections as --pins, and leave out --update once. What is there is then kept as a version",
         parent.log.place()
     ))))

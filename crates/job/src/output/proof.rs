@@ -1,5 +1,8 @@
 //! The files in which a map keeps its proof, among the extras of its version: a *section* for the tiles that begin in each
 //! square of the map, and an *index* of what the map was made from.
+//!
+//! Each file begins with a checksum of the rest. The version's commit records a [`Seal`] over those beginnings, so no file
+//! of another proof can take the place of one of them.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc;
@@ -10,7 +13,7 @@ use seamline_grid_labeling::{Fingerprint, LabelConfig, ProofAssembler, SeamProve
 use seamline_io::OutputError;
 use seamline_model::report::{Digest, Status};
 use seamline_model::{Label, Rect, Shape, TileId, Tiling};
-use seamline_publish::{Area, Parent, Part};
+use seamline_publish::{Area, Contents, Parent, Part};
 use seamline_raster::{NO_CLASS, rects, section_name, side_by_side};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -30,6 +33,12 @@ const THREAD_SEAMS_MIN: usize = 2;
 
 /// What stands for a section whose tiles have said nothing for a proof, as those of an earlier release have not.
 const NO_SECTION: &[u8] = b"none";
+
+/// A commit records the [`Seal`] of its proof by this key.
+const SEAL: &str = "seal";
+
+/// The sum of the hashes of some files' names and heads. An update changes it by the files that it replaces alone.
+type Seal = std::num::Wrapping<u128>;
 
 /// What a map was made from.
 #[derive(Clone, Serialize, Deserialize)]
@@ -152,12 +161,54 @@ impl Index {
 /// By the names of the sections.
 type Heads<'a> = BTreeMap<&'a str, (Fingerprint, Total)>;
 
-/// Those of a version, unless it has no whole proof.
+/// Those of a version, unless it has no whole proof of its own.
 pub(crate) fn section_heads(version: &Parent) -> Result<Option<Heads<'_>>, OutputError> {
-    let names = Vec::from_iter(version.names(Area::Extras).filter(|&name| name != INDEX));
+    let found = read_heads(version, version.names(Area::Extras).collect())?;
+    let is_its_own = match recorded_seal(version) {
+        Some(seal) => seal == seal_of(&found),
+        // An earlier release has recorded only the files' tags, which all change when a map moves to other storage.
+        None => version.has_its_extras_as_written()? || !version.is_as_written()?,
+    };
+    let sections = found.into_iter().filter(|&(name, _)| name != INDEX);
+    let heads: Option<Heads> = sections.map(|(name, head)| Some((name, Section::head(&head)?))).collect();
+    Ok(heads.filter(|heads| is_its_own && !heads.is_empty()))
+}
+
+/// The first bytes of those of some files that a version has.
+fn read_heads<'a>(version: &Parent, names: Vec<&'a str>) -> Result<Vec<(&'a str, Bytes)>, OutputError> {
     let heads = version.read_extras(&names, Section::HEAD_BYTES)?;
-    let heads = names.into_iter().zip(heads).map(|(name, bytes)| Some((name, Section::head(&bytes?)?)));
-    Ok(heads.collect::<Option<Heads>>().filter(|it| !it.is_empty()))
+    Ok(names.into_iter().zip(heads).filter_map(|(name, head)| Some((name, head?))).collect())
+}
+
+fn seal_of(heads: &[(&str, impl AsRef<[u8]>)]) -> Seal {
+    let hash = |name: &str, head: &[u8]| blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), head);
+    let number = |hash: blake3::Hash| u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    heads.iter().map(|(name, head)| std::num::Wrapping(number(hash(name, head.as_ref())))).sum()
+}
+
+fn recorded_seal(version: &Parent) -> Option<Seal> {
+    u128::from_str_radix(version.version.about[SEAL].as_str()?, 16).ok().map(std::num::Wrapping)
+}
+
+/// Records the seal of a version's own extras, together with those that it is yet to inherit from a parent.
+pub(super) fn seal(
+    version: &seamline_publish::Draft,
+    parent: Option<&Parent>,
+    contents: &mut Contents,
+) -> Result<(), OutputError> {
+    let extra =
+        |part| if let &Part::InPlace(Area::Extras, ref name) = part { Some((&**name, part.clone())) } else { None };
+    let (names, parts): (Vec<_>, Vec<_>) = contents.parts.iter().filter_map(extra).unzip();
+    // Any machine may have written them, so they are read back.
+    let own = version.read_heads(&parts, Section::HEAD_BYTES)?;
+    let mut seal = seal_of(&Vec::from_iter(names.iter().copied().zip(own)));
+    if let Some(parent) = parent {
+        let of_files = |names| read_heads(parent, names).map(|heads| seal_of(&heads));
+        seal += recorded_seal(parent).map_or_else(|| of_files(parent.names(Area::Extras).collect()), Ok)?;
+        seal -= of_files(names)?;
+    }
+    contents.about[SEAL] = format!("{seal:032x}").into();
+    Ok(())
 }
 
 /// Writes some extras of a version.

@@ -18,10 +18,10 @@ use seamline_store::Place;
 
 use super::permissions::{Permissions, narrow};
 use super::{Disk, path_of};
-use crate::files::{self, AUXILIARY, SIDECARS};
+use crate::files::{self, SIDECARS};
 use crate::layout::{SHARED, number_in, suffixed};
 use crate::state::{Area, KeptId, Version};
-use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent, unless_denied};
+use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent};
 use crate::{nonce, random};
 
 /// An installer that has been taken over from tries again so often, after up to twice as long each time.
@@ -274,7 +274,7 @@ impl Installer<'_> {
             let sidecar = suffixed(link, suffix);
             match self.disk.look(&sidecar)? {
                 Some(found) if found.is_file() => self.keep(&self.copy(&sidecar)?, suffix)?,
-                Some(found) if found.is_symlink() && self.leads_to_another_map(&sidecar, suffix)? => {}
+                Some(found) if found.is_symlink() && self.leads_to_a_sidecar(&sidecar, suffix)? => {}
                 _ => continue,
             }
             fs::remove_file(&*self.disk.pin(&sidecar)?)?;
@@ -282,13 +282,10 @@ impl Installer<'_> {
         Ok(())
     }
 
-    /// Whether a link leads to such a sidecar of another map, as it does once the link to OUT has been pointed elsewhere.
-    fn leads_to_another_map(&self, link: &Place, suffix: &str) -> io::Result<bool> {
-        let target = path_of(&link.parent()).join(fs::read_link(&*self.disk.pin(link)?)?);
-        let own = suffixed(self.out, suffix);
-        let folder = unless_denied(access::real(&target.with_file_name(".")))?;
-        let is_own = target.file_name() == path_of(&own).file_name() && folder.as_deref() == path_of(&own).parent();
-        Ok(!is_own && target.to_string_lossy().ends_with(suffix))
+    /// Whether a link leads to such a sidecar of any map. It would outlast a change of the link to OUT, and then give one
+    /// map the class names of another.
+    fn leads_to_a_sidecar(&self, link: &Place, suffix: &str) -> io::Result<bool> {
+        Ok(fs::read_link(&*self.disk.pin(link)?)?.to_string_lossy().ends_with(suffix))
     }
 
     /// Whether the version has this sidecar, and it is in place.
@@ -305,13 +302,6 @@ impl Installer<'_> {
                 permissions.give_to(&self.disk.pin(&sidecar)?)?;
             } else {
                 self.put_at(&self.copy(&staged)?, suffix)?;
-            }
-            // GDAL looks for the sidecar of a link beside the link.
-            if let Some(link) = self.disk.layout.link.as_ref().map(|link| suffixed(link, suffix))
-                && suffix == AUXILIARY
-                && self.disk.look(&link)?.is_none()
-            {
-                std::os::unix::fs::symlink(path_of(&sidecar), &*access::to_write(path_of(&link))?)?;
             }
         }
         Ok(())

@@ -54,7 +54,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W30 | Owner and permissions carry over only as far as the writer may give them | **No fix possible:** the kernel lets no ordinary user give a file away, and to write in place would show half a map |
 | W31 | GDAL cannot place a rotated Zarr, and a vertical CRS is dropped | **Open,** with tests. [Both limits stand](bugs/W31-rotated-zarrs-and-heights.md) |
 | W32 | Requests to a store are repeated for only three minutes | **No breach** in the three minutes, which the promise itself names. The 20 tries and the 30 s for a write are **not yet examined** |
-| W33 | A file is known by size and time, with no sample of its bytes | **Open,** and a wrong answer, if an edit keeps both size and time ([W33](bugs/W33-an-edit-under-the-old-time.md)): `test_an_edit_is_noticed_though_the_time_of_its_file_is_put_back`. A related case on tmpfs is **mended:** `test_an_edit_through_a_memory_map_is_noticed` |
+| W33 | A file is known by size and time, with no sample of its bytes | **Mended,** for an edit that keeps both size and time ([W33](bugs/W33-an-edit-under-the-old-time.md)): `test_an_edit_is_noticed_though_the_time_of_its_file_is_put_back`. A related case on tmpfs is **mended:** `test_an_edit_through_a_memory_map_is_noticed` |
 | W34 | A file's holes stay holes in a VRT that overrules its nodata | **Mended:** [such a VRT is refused](bugs/W34-a-vrt-that-overrules-nodata.md) |
 | W35 | A denied sidecar counts as absent in a bucket that cannot be listed | **No breach:** the promise is about a sidecar that the store lists. Without that right, S3 denies missing files too |
 | W36 | Two sentences on learning have left the manual | **No breach:** the behaviour is still tested, by `test_weights_follow_their_classes_into_a_legend_of_another_order` and `test_every_door_gives_the_same_weights_and_the_same_map_under_them` |

@@ -3,12 +3,14 @@
 import http.server
 import os
 import re
+import shutil
 import tempfile
 import threading
 from pathlib import Path
 
 import numpy as np
 import pytest
+import rasterio
 import zarr
 
 import jobs
@@ -138,25 +140,53 @@ def test_a_zarr_is_read_only_from_a_server_that_names_versions(server):
     jobs.succeed(*command)
 
 
-@pytest.mark.parametrize("again", [["--state", "state"], ["--update"]], ids=["repeat", "update"])
-@pytest.mark.parametrize("write", [mapped_array, mapped_tiff, mapped_chunk])
-@pytest.mark.parametrize(
-    "seconds_later", [pytest.param(1, id="control"), pytest.param(0, marks=pytest.mark.known_bug("W33", certain=False))]
-)
-def test_an_edit_is_noticed_though_the_time_of_its_file_is_put_back(write, again, seconds_later):
-    """It passes on tmpfs, where a file is known by its content."""
+def mapped_piece(folder):
+    for name, left in [("edited", 0), ("other", SIDE)]:
+        where = {"crs": "EPSG:32633", "transform": rasterio.Affine(1, 0, 500000 + left, 0, -1, 4100000)}
+        values = np.full((2, SIDE, SIDE), 0x4141, np.int16)
+        values[1] -= left
+        with rasterio.open(folder / f"{name}.tif", "w", "GTiff", SIDE, SIDE, 2, dtype="int16", **where) as file:
+            file.write(values)
+    start = (folder / "edited.tif").read_bytes().index(b"A" * 4 * SIDE * SIDE)
+    scores = np.memmap(folder / "edited.tif", np.int16, "r+", start, (SIDE, SIDE, 2))
+    return [folder / "*.tif", "--scores", "logits"], scores
 
-    def set_times(seconds):
-        for path in folder.rglob("*"):
-            os.utime(path, (seconds, seconds))
 
+@pytest.fixture(params=[mapped_array, mapped_tiff, mapped_piece, mapped_chunk])
+def solved(request):
+    """The command of a map that was made under `--state`, and its scores."""
     (folder := Path("model")).mkdir()
-    model, scores = write(folder)
+    model, scores = request.param(folder)
     scores[:] = [100, 0]
-    set_times(10**9)
+    put_times_back()
     command = "label", *model, "--threads", 1, "-o", "map.npy"
     jobs.succeed(*command, "--state", "state")
+    return command, scores
+
+
+def put_times_back():
+    for path in Path("model").rglob("*"):
+        os.utime(path, (10**9, 10**9))
+
+
+def test_an_edit_is_noticed_though_the_time_of_its_file_is_put_back(solved):
+    command, scores = solved
     scores[110:130, 100:200, 1] = 900
-    set_times(10**9 + seconds_later)
-    ran = jobs.run(*command, *again)
-    assert (ran.returncode == 2 and "changed" in ran.stderr) or np.load("map.npy").sum() == 2000
+    put_times_back()
+    repeat = jobs.run(*command, "--state", "state")
+    assert repeat.returncode == 2 and "changed" in repeat.stderr
+    jobs.succeed(*command, "--update")
+    assert np.load("map.npy").sum() == 2000
+
+
+def test_a_chmod_a_hard_link_or_a_copy_with_the_same_bytes_is_no_change(solved):
+    command, _ = solved
+    shutil.copytree("model", "links", copy_function=os.link)
+    for path in Path("model").rglob("*"):
+        path.chmod(0o700)
+    jobs.succeed(*command, "--state", "state")
+    Path("model").rename("original")
+    shutil.copytree("original", "model")
+    jobs.succeed(*command, "--state", "state")
+    update = jobs.events_of(jobs.succeed(*command, "--update", "--json"))[-1]["update"]
+    assert (update["changed_tiles"], update["woken_tiles"]) == (0, 0)

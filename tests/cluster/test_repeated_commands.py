@@ -1,5 +1,9 @@
 """The same command with the same key finds its job, whichever nodes are up."""
 
+import json
+import os
+from pathlib import Path
+
 import jobs
 import rasters
 import rig
@@ -43,3 +47,18 @@ def test_an_upload_finds_its_job_although_a_new_one_would_not_fit(up, tmp_path):
     assert jobs.run("label", *model, "--detach", "--cluster", cluster.folder).returncode == 3
     (tmp_path / "other").mkdir()
     assert "another model" in submit(cluster, rig.write_frustrated(tmp_path / "other", 1000, seed=2), *model[1:]).stderr
+
+
+def test_a_job_is_found_after_a_chmod_of_its_input(folders, tmp_path):
+    def post():
+        request = {"key": "by name", "model": str(path), "reading": {"scores": "logits"}}
+        answer, body = cluster.call(cluster.addresses()[0], "POST", "jobs", request)
+        return answer.status, json.loads(body).get("job")
+
+    cluster = folders().up("--nodes", 1, "--threads", 1)
+    path = Path(rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 32, 32)[1]))
+    first = jobs.output_of(submit(cluster, path, *rasters.LOGITS)), post()
+    path.chmod(0o444)
+    assert (jobs.output_of(submit(cluster, path, *rasters.LOGITS)), post()) == first and first[1][0] == 200
+    os.utime(path, (10**9, 10**9))
+    assert post()[0] == 400

@@ -1,5 +1,5 @@
 //! Recognises a repeated request whose spec differs from its job's: the model was uploaded only one of the two times, or
-//! from another temporary folder.
+//! from another temporary folder, or its files have other change times.
 
 use std::num::NonZeroU64;
 
@@ -34,16 +34,18 @@ impl Service {
         }
     }
 
-    /// The job of a request's key, if all that has changed is that it has replaced the weights which it started from.
-    async fn repeated_warm_start(&self, request: &JobRequest) -> Result<Option<JobStatus>, Error> {
-        if request.goal != Goal::Learn || request.output.is_none() {
+    /// The job of a request's key, if the opened model shows that it is repeated. Its files may have other change times,
+    /// and the job may have replaced the weights which it started from.
+    async fn repeated_once_opened(&self, request: &JobRequest) -> Result<Option<JobStatus>, Error> {
+        let may_be_warm = request.goal == Goal::Learn && request.output.is_some();
+        if !may_be_warm && RequestHashes::of(request).know_model() {
             return Ok(None);
         }
         let key = key_of(&self.user.claim(request.priority)?, request);
         let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
         let description = self.prepare(request.clone(), Intent::Check).await?.description;
         let hashes: RequestHashes = serde_json::from_slice(&description).unwrap_or_default();
-        Ok(hashes.start_from_result_of(&job).then_some(job))
+        Ok((hashes.are_met_by(&job) || (may_be_warm && hashes.start_from_result_of(&job))).then_some(job))
     }
 
     /// See [`Service::submit_with_usual_lifetime`].
@@ -55,7 +57,7 @@ impl Service {
         let status = match self.submit_with_usual_lifetime(request.clone(), usual).await {
             Ok(job) => return Ok(job),
             Err(refusal) => match self.repeated_job(&request, refusal).await {
-                Err(refusal @ Error::Invalid(_)) => self.repeated_warm_start(&request).await?.ok_or(refusal)?,
+                Err(refusal @ Error::Invalid(_)) => self.repeated_once_opened(&request).await?.ok_or(refusal)?,
                 repeated => repeated?,
             },
         };

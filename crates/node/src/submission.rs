@@ -82,7 +82,7 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
     let blobs = spec.blobs().iter().map(|name| name.parse()).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| serde_json::to_vec(to).expect("it came as JSON").into());
-    let hashes = RequestHashes::of(&request).with_model(&spec.source.about());
+    let hashes = RequestHashes::of(&request).with_model(&spec.source);
     let stored = StoredDescription { shown: Description::new(&request, &spec)?, hashes };
     let description = serde_json::to_vec(&stored).expect("it is JSON").into();
     let made = match (&request.model, &spec.source) {

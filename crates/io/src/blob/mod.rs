@@ -2,6 +2,7 @@
 
 mod cache;
 mod maps;
+mod reads;
 mod writes;
 
 use std::fs::{File, Metadata};
@@ -16,6 +17,7 @@ use seamline_model::InputError;
 use crate::{access, pulse};
 use cache::Runs;
 pub use maps::Witness;
+pub use reads::ReadLog;
 use writes::Watch;
 
 /// The most that is fetched ahead of its use. Much more might be evicted again before it is read.
@@ -42,6 +44,11 @@ pub trait Blob: Send + Sync {
 
     /// When it was last written, in seconds and nanoseconds since 1970. `None` for what cannot change.
     fn modified(&self) -> Option<(i64, i64)> {
+        None
+    }
+
+    /// When it was last written, linked or given other permissions, unless that is [when it was written](Blob::modified).
+    fn change_time(&self) -> Option<(i64, i64)> {
         None
     }
 
@@ -115,6 +122,16 @@ struct OpenFile {
     is_cold: AtomicBool,
 }
 
+impl OpenFile {
+    /// A read may have failed because the file has changed.
+    fn explain(&self, outcome: io::Result<()>) -> Result<(), InputError> {
+        outcome.or_else(|error| {
+            self.check_unchanged()?;
+            Err(unreadable(&self.name, &error))
+        })
+    }
+}
+
 impl Blob for OpenFile {
     fn name(&self) -> &str {
         &self.name
@@ -126,10 +143,9 @@ impl Blob for OpenFile {
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), InputError> {
         pulse::beat();
-        self.file.read_exact_at(into, offset).or_else(|error| {
-            self.check_unchanged()?;
-            Err(unreadable(&self.name, &error))
-        })
+        self.explain(self.file.read_exact_at(into, offset))?;
+        let range = std::iter::once(offset..offset + into.len() as u64);
+        self.explain(reads::note(&self.name, (&self.file, &self.opened), range))
     }
 
     /// Takes runs from the page cache while it has them. At the first miss it asks the disk for all the rest at once,
@@ -143,7 +159,9 @@ impl Blob for OpenFile {
             self.is_cold.store(true, Ordering::Relaxed);
             Runs { file: self.file.clone(), offset: start(hits), stride, run, runs: runs - hits }.request();
         }
-        into.chunks_exact_mut(run).enumerate().skip(hits).try_for_each(|(i, into)| self.read_at(start(i), into))
+        into.chunks_exact_mut(run).enumerate().skip(hits).try_for_each(|(i, into)| self.read_at(start(i), into))?;
+        let cached = (0..hits).map(|i| start(i)..start(i) + run as u64);
+        self.explain(reads::note(&self.name, (&self.file, &self.opened), cached))
     }
 
     fn expect_runs(&self, offset: u64, stride: u64, run: usize, runs: usize) {
@@ -155,6 +173,10 @@ impl Blob for OpenFile {
 
     fn modified(&self) -> Option<(i64, i64)> {
         Some((self.opened.mtime(), self.opened.mtime_nsec()))
+    }
+
+    fn change_time(&self) -> Option<(i64, i64)> {
+        Some((self.opened.ctime(), self.opened.ctime_nsec())).filter(|&time| Some(time) != self.modified())
     }
 
     fn settle(&self) -> Result<Witness, InputError> {

@@ -30,6 +30,9 @@ pub struct Fingerprint {
     /// A digest of all its bytes, if [nothing else](Witness::Content) would show a write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub content: Option<[u8; 16]>,
+    /// See [`Blob::change_time`]. It is no part of the file's version, and only tells an update to read the file again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub change_time: Option<(i64, i64)>,
     #[serde(skip, default = "crate::unpinned::is_wanted")]
     is_unpinned: bool,
 }
@@ -55,7 +58,18 @@ impl Fingerprint {
         let sample = digest(blob, (0..SAMPLES).map(|i| (start(i), page as usize)))?;
         let parts = (0..size).step_by(PART_BYTES).map(|start| (start, PART_BYTES.min((size - start) as usize)));
         let content = (witness == Witness::Content).then(|| digest(blob, parts)).transpose()?;
-        Ok(Fingerprint { name: name.to_owned(), size, modified: blob.modified(), sample, content, is_unpinned: false })
+        let (name, modified) = (name.to_owned(), blob.modified());
+        Ok(Fingerprint { name, size, modified, sample, content, change_time: None, is_unpinned: false })
+    }
+
+    /// The same with its change time, for a model's description.
+    pub(crate) fn describe(name: &str, blob: &dyn Blob) -> Result<Fingerprint, InputError> {
+        Ok(Fingerprint { change_time: blob.change_time(), ..Fingerprint::take(name, blob)? })
+    }
+
+    /// All that is part of the file's version.
+    pub fn without_change_time(&self) -> Fingerprint {
+        Fingerprint { change_time: None, ..self.clone() }
     }
 
     /// Opens the file again, from the `files` of the folder at `path`.

@@ -53,7 +53,7 @@ impl Folder {
             Ok((survey.strength_max, scale))
         });
         let files =
-            arrays.iter().map(|(name, array)| Fingerprint::take(name, array.blob())).collect::<Result<_, _>>()?;
+            arrays.iter().map(|(name, array)| Fingerprint::describe(name, array.blob())).collect::<Result<_, _>>()?;
         arrays.check_unchanged()?;
         let (strength_max, scale) = survey?;
         let strength_max = (strength_max * scale.map_or(1.0, |scale| scale::steps(scale.fraction_bits))) as u32;

@@ -29,7 +29,7 @@ impl ArrayFile {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let missing = || InputError::Invalid(format!("{folder}/{name} is missing; check the name"));
         let image = ArrayImage::new(Array::open(Directory::new(&folder).open(&name)?.ok_or_else(missing)?)?)?;
-        let file = Fingerprint::take(&name, image.blob())?;
+        let file = Fingerprint::describe(&name, image.blob())?;
         if image.0.element().is_float() {
             let fix = "make every value a finite float32, and in annotations write 255 where there is no class";
             image.0.scan(f32::MIN.into()..=f32::MAX.into(), fix)?;

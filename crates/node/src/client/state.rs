@@ -3,16 +3,20 @@
 use std::path::Path;
 use std::{fs, io};
 
+use seamline_io::ReadLog;
 use seamline_job::{Task, engine};
+use seamline_model::InputError;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Alone, Client, Place};
 use crate::api::{Error, JobId, JobRequest, JobView, State};
 use crate::disk::replace_file;
+use crate::request_hashes::without_change_times;
 use crate::service::Service;
 
 const JOB_FILE: &str = "job.json";
+const READS_FILE: &str = "reads.jsonl";
 
 impl Client {
     /// Opens a state folder so that what its job has saved can be fetched. The job does not go on.
@@ -56,12 +60,12 @@ impl Client {
         if let Some(finished) = self.claim_state(settings, &mut request)? {
             return Ok(finished);
         }
-        let outcome = self.wait(service.submit(request));
+        let outcome = self.wait(service.submit_unless_repeated(request, None));
         match (&outcome, &settings.state) {
             (Ok(_), _) => service.driver.resume(),
             // If the file stays, the next job replaces it.
             (Err(Error::Refused(_) | Error::Invalid(_)), Some(folder)) if matches!(self.held_job(), Ok(None)) => {
-                _ = fs::remove_file(folder.join(JOB_FILE))
+                _ = [JOB_FILE, READS_FILE].map(|name| fs::remove_file(folder.join(name)))
             }
             (Err(_), _) => {}
         }
@@ -73,7 +77,7 @@ impl Client {
     fn claim_state(&self, settings: &Alone, request: &mut JobRequest) -> Result<Option<JobView>, Error> {
         let Some(folder) = &settings.state else { return Ok(None) };
         let spec = request.spec()?;
-        let text = serde_json::to_vec_pretty(&spec).expect("a spec is JSON");
+        let text = serde_json::to_vec_pretty(&without_change_times(&spec)).expect("a spec is JSON");
         request.key = blake3::hash(&text).to_string();
         let path = folder.join(JOB_FILE);
         let claim = || replace_file(&path, &text).map(|()| text.clone());
@@ -84,7 +88,13 @@ impl Client {
             saved => saved,
         };
         let saved = saved.map_err(|error| settings.unusable(&error))?;
+        let reads = folder.join(READS_FILE);
         if saved == text {
+            match self.held_job()? {
+                Some(_) => check_reads(&reads)?,
+                None => replace_file(&reads, "").map_err(|error| settings.unusable(&error))?,
+            }
+            _ = self.reads.set(ReadLog::open(&reads).map_err(|error| settings.unusable(&error))?);
             return Ok(None);
         }
 
@@ -103,6 +113,7 @@ impl Client {
                     && confirms(&wanted["source"], &saved["source"])
                     && is_read_alike(request, &job) =>
             {
+                check_reads(&reads)?;
                 return Ok(Some(job));
             }
             Some(_) => "Its settings or its input may differ from this command's",
@@ -112,6 +123,14 @@ impl Client {
              what it has saved; to run the job again, name an empty folder"
         )))
     }
+}
+
+/// An input that has changed is the command's mistake, whichever way that shows.
+fn check_reads(log: &Path) -> Result<(), Error> {
+    ReadLog::check(log).map_err(|why| match why {
+        InputError::Changed(why) => Error::Invalid(why),
+        other => other.into(),
+    })
 }
 
 /// Whether this engine's description of a model says all that another engine's did. They may budget memory differently,

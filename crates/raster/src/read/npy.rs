@@ -4,7 +4,7 @@ use seamline_io::{ArrayFile, ArrayImage};
 use seamline_model::{Image, InputError, Pixels, Rect};
 use seamline_store::{Place, Stamp};
 
-use super::{Doubts, Header, Raster, Source, Values, Version};
+use super::{ChangeTimes, Doubts, Header, Raster, Source, Values, Version};
 
 impl Raster {
     pub(crate) fn of_array(array: &ArrayFile) -> Result<Raster, InputError> {
@@ -20,6 +20,7 @@ pub(super) fn is_npy(place: &Place) -> bool {
 
 pub(super) fn open(array: &ArrayFile) -> Result<Source, InputError> {
     let image = array.open_as_stored()?;
+    let change_times = ChangeTimes::of_file(image.extent(), array.file.change_time.map(|time| Stamp::of(&time)));
     Ok(Source {
         // It has no NaN.
         header: Header {
@@ -28,7 +29,11 @@ pub(super) fn open(array: &ArrayFile) -> Result<Source, InputError> {
             ..Header::new(image.extent(), image.bands(), image.element())
         },
         scales: vec![[1.0, 0.0]; image.bands()],
-        version: Version { array: Some(array.clone().into()), ..Version::new(Stamp::of(&array.file)) },
+        version: Version {
+            array: Some(array.clone().into()),
+            change_times,
+            ..Version::new(Stamp::of(&array.file.without_change_time()))
+        },
         reading_bytes: 0,
         stored_bytes: array.file.size,
         block_pixels: 0,

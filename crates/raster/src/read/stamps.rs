@@ -52,6 +52,15 @@ impl Stamps {
         Stamps(entries)
     }
 
+    pub(super) fn of_parts(parts: impl IntoIterator<Item = Stamped>) -> Stamps {
+        Stamps::new(parts.into_iter().map(|(rect, stamp)| Entry::new(rect, stamp)).collect())
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = Stamped> {
+        let number = |stamp: &[u8]| stamp.iter().rfold(0, |all, &byte| all << 8 | u64::from(byte));
+        self.0.iter().map(move |entry| (entry.rect(), number(&entry.stamp)))
+    }
+
     /// Those of an input of which only the whole has a version.
     pub fn of_whole(extent: Rect, version: &impl Serialize) -> Stamps {
         Stamps(vec![Entry::new(extent, Stamp::of(version).into())])
@@ -75,7 +84,8 @@ impl Raster {
     /// One for each of its files. This reads none of them.
     pub fn stamps(&self) -> Result<Stamps, InputError> {
         if self.version.manifest.is_none() {
-            return Ok(Stamps::of_whole(self.header.extent(), &(self.version.stamp, self.view)));
+            let whole = (self.header.extent(), Stamp::of(&(self.version.stamp, self.view)).into());
+            return Ok(Stamps::of_parts(self.change_times().into_iter().chain([whole])));
         }
         let opened = self.opened()?;
         Ok(self.salted(&opened, opened.source.values.stamps(false)?))
@@ -127,8 +137,19 @@ impl Raster {
     /// Lets each stamp change with the metadata too.
     fn salted(&self, opened: &Opened, parts: Option<Vec<Stamped>>) -> Stamps {
         let salt = u64::from(Stamp::of(&(self.view, &opened.source.scales, opened.source.values.nodata())));
+        // The blocks of a single file are stamped by their bytes, which leaves no doubt.
+        let doubts = if parts.is_some() && self.version.manifest.is_none() { Vec::new() } else { self.change_times() };
         let parts = parts.unwrap_or_else(|| vec![(self.header.extent(), self.version.stamp.into())]);
-        Stamps::new(parts.into_iter().map(|(rect, stamp)| Entry::new(rect, stamp ^ salt)).collect())
+        Stamps::of_parts(parts.into_iter().map(|(rect, stamp)| (rect, stamp ^ salt)).chain(doubts))
+    }
+
+    /// A frame moves the files, so there one stamp stands for them all.
+    fn change_times(&self) -> Vec<Stamped> {
+        let (times, extent) = (&self.version.change_times, self.header.extent());
+        match self.view.frame {
+            Some(_) => Vec::from_iter(times.stamp().map(|stamp| (extent, stamp.into()))),
+            None => times.stamps(extent),
+        }
     }
 
     /// For a layer of one band, most of whose pixels have no data or are `free`: one for the other pixels of each `cell`,
@@ -152,6 +173,7 @@ impl Raster {
             Ok(Some(Entry::new(around, hash(bytemuck::cast_slice(&marks)))))
         };
         let stored = opened.source.values.stamps(true)?;
+        let has_blocks = stored.is_some();
         let mut blocks = stored.unwrap_or_else(|| vec![(extent, self.version.stamp.into())]);
         let mut alike = HashMap::<_, (Rect, usize)>::new();
         for &(rect, stamp) in &blocks {
@@ -167,7 +189,7 @@ impl Raster {
         let blank = BTreeSet::from_iter(side_by_side(&repeated, READERS, is_blank)?.into_iter().flatten());
         blocks.retain(|&(rect, stamp)| !blank.contains(&(stamp, rect.height, rect.width)));
         if blocks.iter().map(|(rect, _)| rect.area()).sum::<usize>() > READ_PIXELS_MAX {
-            return Ok(self.salted(&opened, Some(blocks)));
+            return Ok(self.salted(&opened, has_blocks.then_some(blocks)));
         }
         let corners = blocks.iter().flat_map(|&(rect, _)| rects::cells(rect, cell, cell)).map(|it| (it.top, it.left));
         let cells =

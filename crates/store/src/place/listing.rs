@@ -87,11 +87,9 @@ impl Place {
 }
 
 fn listed(name: String, file: &fs::Metadata) -> ListedFile {
-    ListedFile {
-        name,
-        size: file.len(),
-        stamp: Stamp::of_listed_file(file.len(), moment(file.mtime(), file.mtime_nsec())),
-    }
+    let written = moment(file.mtime(), file.mtime_nsec());
+    let change_time = Some(moment(file.ctime(), file.ctime_nsec())).filter(|&time| time != written);
+    ListedFile { name, size: file.len(), stamp: Stamp::of_listed_file(file.len(), written), change_time }
 }
 
 /// The inner error is that of `take`.
@@ -166,7 +164,7 @@ impl Remote {
 
     pub fn listed(&self, file: &ObjectMeta) -> ListedFile {
         let name = file.location.as_ref().strip_prefix(self.key.as_ref()).unwrap_or_default().trim_start_matches('/');
-        ListedFile { name: name.into(), size: file.size, stamp: Stamp::of_listed_object(file) }
+        ListedFile { name: name.into(), size: file.size, stamp: Stamp::of_listed_object(file), change_time: None }
     }
 }
 

@@ -111,6 +111,11 @@ impl Object {
         }
     }
 
+    /// See [`Blob::change_time`]. Only a file on this machine has one.
+    pub fn change_time(&self) -> Option<Moment> {
+        self.near()?.change_time().map(|(seconds, nanoseconds)| moment(seconds, nanoseconds))
+    }
+
     /// The file, if it is on this machine, where small reads are cheap.
     pub fn near(&self) -> Option<&Arc<dyn Blob>> {
         if let Body::Local(blob) = &self.body { Some(blob) } else { None }

@@ -63,6 +63,8 @@ pub struct ListedFile {
     pub name: String,
     pub size: u64,
     pub stamp: Stamp,
+    /// See [`Object::change_time`](super::Object::change_time).
+    pub change_time: Option<Moment>,
 }
 
 pub(super) fn modified(meta: &ObjectMeta) -> Moment {

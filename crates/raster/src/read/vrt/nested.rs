@@ -90,6 +90,7 @@ fn seen_through(inner: &Piece, plan: &Plan, outer: &Piece) -> Result<Option<Piec
         stamp: None,
         number: 0,
         selection: None,
+        change_times: None,
         rect,
         shift: [0, 1].map(|axis| inner.shift[axis] + outer.shift[axis]),
         nodata: nodata.ok_or("it and the VRTs within it have more than three nodata values")?,

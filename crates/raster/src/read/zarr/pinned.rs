@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use zarrs::array::Array;
 
 use crate::manifest::{self, Manifest, Parts, Recent};
+use crate::read::change_times::{ChangeTimes, Collector};
 use crate::read::conventions::Axes;
 use crate::{Coverage, side_by_side};
 
@@ -97,6 +98,7 @@ pub(super) struct Census {
     /// The rows and the columns of the files that were looked for.
     pub span: [Range<u64>; 2],
     pub coverage: Coverage,
+    pub change_times: ChangeTimes,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -270,8 +272,9 @@ impl FileGrid {
         let whole = self.span(self.extent);
         let region = manifest::region_for(window, self.extent).filter(|_| self.count(&whole) > PAGE);
         let span = region.map_or(whole.clone(), |region| self.span(region));
+        let change_times = Mutex::new(Collector::new(self.extent));
         let Found { mut files, mut named, stored_bytes, longest_bytes, reservation: _reservation } =
-            self.find(&span, region.is_some())?;
+            self.find(&span, region.is_some(), &change_times)?;
         files.sort_unstable_by_key(|&(file, _)| file);
         let digest = |array| {
             let mut named = named.remove(&array).unwrap_or_default();
@@ -301,12 +304,18 @@ impl FileGrid {
             stored_bytes: (stored_bytes as f64 * (self.count(&whole) as f64 / self.count(&span) as f64)) as u64,
             absent: self.count(&span).saturating_sub(files.len() as u64),
             coverage: Coverage::of(self.extent, files.iter().map(|&(file, _)| self.rect(file))),
+            change_times: change_times.into_inner().unwrap().finish(),
             span,
         };
         Ok((Manifest::new(&head, square.map(|side| side as usize), parts, (window, region)), census))
     }
 
-    fn find(&self, span: &[Range<u64>; 2], is_partial: bool) -> Result<Found, InputError> {
+    fn find(
+        &self,
+        span: &[Range<u64>; 2],
+        is_partial: bool,
+        change_times: &Mutex<Collector>,
+    ) -> Result<Found, InputError> {
         let (found, place) = (Mutex::new(Found::default()), &self.arrays[0].0);
         let note = |array: usize, mut listed: Vec<ListedFile>| {
             if self.may_be_mapped {
@@ -315,9 +324,12 @@ impl FileGrid {
                 listed.iter_mut().zip(stamps).for_each(|(file, stamp)| file.stamp = stamp);
             }
             let (mut files, mut named, mut stored_bytes, mut longest_bytes) = (Vec::new(), Vec::new(), 0u64, 0);
-            for ListedFile { name, size, stamp } in listed {
+            for ListedFile { name, size, stamp, change_time } in listed {
                 let file =
                     self.file(array, &name).filter(|it| span[0].contains(&it.row) && span[1].contains(&it.column));
+                if let Some((file, time)) = file.zip(change_time) {
+                    change_times.lock().unwrap().add(self.rect(file), Stamp::of(&(array, &name, time)).into());
+                }
                 if file.is_some() || !is_partial {
                     stored_bytes = stored_bytes.saturating_add(size);
                 }

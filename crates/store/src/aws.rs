@@ -8,14 +8,15 @@ use std::time::Instant;
 
 use ini::{Ini, ParseOption};
 use object_store::CredentialProvider;
-use object_store::aws::AmazonS3ConfigKey::{Endpoint, Region};
+use object_store::aws::AmazonS3ConfigKey::{Endpoint, Region, S3Endpoint};
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
 use object_store::client::HttpRequest;
 use reqwest::header::AUTHORIZATION;
 use serde_json::Value;
 use tokio::sync::Mutex;
 
-use crate::environment::{is_on, variable};
+use crate::environment::{check_endpoint, is_on, variable};
+use crate::regions::is_region;
 
 const TOKEN_HEADER: &str = "x-amz-security-token";
 
@@ -27,7 +28,7 @@ const FOREIGN_IDENTITIES: [&str; 4] = ["role_arn", "sso_session", "sso_start_url
 pub fn builder(bucket: &str) -> io::Result<(AmazonS3Builder, Option<Arc<ProfileKeys>>)> {
     let source = Source { files: files(), chosen: variable("AWS_PROFILE").or_else(|| variable("AWS_DEFAULT_PROFILE")) };
     let profile = source.read()?;
-    let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+    let mut builder = from_variables().with_bucket_name(bucket).with_allow_http(true);
     for (key, value) in [(Region, profile.get("region")), (Endpoint, profile.endpoint())] {
         if let (None, Some(value)) = (builder.get_config_value(&key), value) {
             builder = builder.with_config(key, value);
@@ -38,6 +39,13 @@ pub fn builder(bucket: &str) -> io::Result<(AmazonS3Builder, Option<Arc<ProfileK
         // certificate. Its gain was not measured, and no journal entry covers it.
         let scheme = if is_on("AWS_HTTPS") == Some(false) { "http" } else { "https" };
         builder = builder.with_endpoint(if host.contains("://") { host } else { format!("{scheme}://{host}") });
+    }
+    match builder.get_config_value(&S3Endpoint) {
+        None => check_endpoint(builder.get_config_value(&Endpoint), "AWS_ENDPOINT_URL or the profile's endpoint_url")?,
+        own => check_endpoint(own, "AWS_ENDPOINT_URL_S3")?,
+    }
+    if !is_region(&region(&builder)) {
+        return Err(io::Error::other("AWS_REGION or the profile's region is no region's name, such as eu-west-1"));
     }
     // Off by default, since a private bucket refuses unsigned requests. Turn it on to read a public one without
     // credentials. There is no gain to measure, and no journal entry covers it.
@@ -53,6 +61,26 @@ pub fn builder(bucket: &str) -> io::Result<(AmazonS3Builder, Option<Arc<ProfileK
     }
     profile.check_that_it_leaves_the_identity_open()?;
     Ok((builder, None))
+}
+
+/// An empty variable is not set, as for AWS's own tools. A file of variables may have left a line's end in one.
+fn from_variables() -> AmazonS3Builder {
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in std::env::vars_os() {
+        if let (Some(name), Some(value)) = (name.to_str(), value.to_str().map(str::trim))
+            && name.starts_with("AWS_")
+            && !value.is_empty()
+            && let Ok(key) = name.to_ascii_lowercase().parse()
+        {
+            builder = builder.with_config(key, value);
+        }
+    }
+    builder
+}
+
+/// The region for which a client signs its requests.
+pub fn region(builder: &AmazonS3Builder) -> String {
+    builder.get_config_value(&Region).unwrap_or("us-east-1".into())
 }
 
 /// The credentials and the configuration of AWS's own tools.

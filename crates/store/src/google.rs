@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
-use crate::environment::{is_on, variable};
+use crate::environment::{check_endpoint, is_on, variable};
 use crate::wire::Wire;
 
 const SCOPE: &str = "https://www.googleapis.com/auth/cloud-platform";
@@ -28,7 +28,10 @@ pub fn builder(bucket: &str, wire: Wire) -> io::Result<GoogleCloudStorageBuilder
     let mut builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket);
     let emulator = variable("STORAGE_EMULATOR_HOST");
     if let Some(host) = &emulator {
-        builder = builder.with_base_url(host);
+        // Google's own libraries take HOST:PORT for plain HTTP.
+        let url = if host.contains("://") { host.clone() } else { format!("http://{host}") };
+        check_endpoint(Some(url.clone()), "STORAGE_EMULATOR_HOST")?;
+        builder = builder.with_base_url(&url);
     }
     // Off by default, and for public buckets, like AWS_NO_SIGN_REQUEST above. No journal entry covers it.
     if emulator.is_some() || is_on("GS_NO_SIGN_REQUEST") == Some(true) {

@@ -9,6 +9,8 @@ mod environment;
 mod google;
 #[allow(missing_docs, reason = "many of its methods are those of a path")]
 mod place;
+mod regions;
+mod stray_keys;
 mod threads;
 mod transport;
 mod wire;

@@ -16,6 +16,8 @@ use reqwest::header::{self, CONTENT_LENGTH};
 use reqwest::{Method, StatusCode};
 
 use crate::aws::ProfileKeys;
+use crate::regions::Region;
+use crate::stray_keys::with_strays_as_folders;
 use crate::wire::Wire;
 
 const SHORT_BYTES_MAX: u64 = 1 << 20;
@@ -60,6 +62,11 @@ pub fn retries() -> RetryConfig {
 #[error("the server refuses a range of bytes with {0}")]
 pub struct RangeRefused(StatusCode);
 
+/// So some web servers answer for a file that they do not have.
+#[derive(Debug, thiserror::Error)]
+#[error("the server answers 400 Bad Request")]
+pub struct BadRequest;
+
 /// The store has refused a write, since its disk or the bucket's quota is used up.
 #[derive(Debug, thiserror::Error)]
 #[error("it is full")]
@@ -68,16 +75,16 @@ pub struct NoRoom;
 /// What Ceph and MinIO call that. Others only give the status 507.
 const QUOTA_CODES: [&str; 2] = ["QuotaExceeded", "XMinioAdminBucketQuotaExceeded"];
 
-/// The code in the `<Error>` that a store has answered with.
+/// The code in the `<Error>` that a store has answered with, and the region that it names.
 #[derive(Clone)]
-struct ErrorCode(String);
+struct ErrorCode(String, Option<String>);
 
 impl ErrorCode {
     fn of(body: &[u8]) -> Option<ErrorCode> {
         let document = roxmltree::Document::parse(str::from_utf8(body).ok()?.trim_start()).ok()?;
         let error = Some(document.root_element()).filter(|root| root.has_tag_name("Error"))?;
-        let code = error.children().find(|child| child.has_tag_name("Code"));
-        Some(ErrorCode(code.and_then(|code| code.text()).unwrap_or_default().into()))
+        let field = |name| error.children().find(|child| child.has_tag_name(name))?.text().map(String::from);
+        Some(ErrorCode(field("Code").unwrap_or_default(), field("Region")))
     }
 }
 
@@ -155,12 +162,25 @@ enum Contact {
 pub struct Connector {
     wire: Wire,
     pub keys: Arc<OnceLock<Keys>>,
+    pub region: Arc<Region>,
     contact: Arc<Mutex<Contact>>,
+    is_for_a_web_server: bool,
 }
 
 impl Connector {
     pub fn new(wire: Wire) -> Connector {
-        Connector { wire, keys: Arc::default(), contact: Arc::default() }
+        Connector {
+            wire,
+            keys: Arc::default(),
+            region: Arc::default(),
+            contact: Arc::default(),
+            is_for_a_web_server: false,
+        }
+    }
+
+    /// The keys of such a one are quoted already, since only the server knows which spellings of a path are the same.
+    pub fn for_a_web_server(self) -> Connector {
+        Connector { is_for_a_web_server: true, ..self }
     }
 
     /// Adds the task's condition, unless the server says that it knows no such thing.
@@ -209,6 +229,11 @@ impl HttpService for Connector {
         if is_deletion {
             *request.method_mut() = Method::DELETE;
         }
+        if self.is_for_a_web_server && request.uri().path().contains("%25") {
+            let quoted_once = request.uri().to_string().replace("%25", "%").parse();
+            *request.uri_mut() =
+                quoted_once.map_err(|why: http::uri::InvalidUri| HttpError::new(HttpErrorKind::Unknown, why))?;
+        }
         let mut answer = repeating_a_slow_try(|| self.try_once(request.clone()), is_passing).await?;
         if is_deletion && answer.status().is_success() {
             *answer.status_mut() = StatusCode::NOT_FOUND;
@@ -219,7 +244,16 @@ impl HttpService for Connector {
 
 impl Connector {
     async fn try_once(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let unsigned = |why| HttpError::new(HttpErrorKind::Unknown, why);
+        let original = request.clone();
+        let region = self.region.redirect(&mut request).await.map_err(unsigned)?;
         let mut answer = self.exchange(request.clone()).await?;
+        let named = answer.extensions().get::<ErrorCode>().and_then(|code| code.1.as_deref());
+        if self.region.learn_from(&answer, named, region.as_deref()) {
+            request = original;
+            self.region.redirect(&mut request).await.map_err(unsigned)?;
+            answer = self.exchange(request.clone()).await?;
+        }
         if let (StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN, Some(Keys::AwsProfile(keys))) =
             (answer.status(), self.keys.get())
             && keys.renew(&mut request).await.is_some()
@@ -247,6 +281,8 @@ impl Connector {
             (400 | 416, _) if request.headers().contains_key(header::RANGE) => {
                 return Err(HttpError::new(HttpErrorKind::Unknown, RangeRefused(answer.status())));
             }
+            (400, _) if self.is_for_a_web_server => return Err(HttpError::new(HttpErrorKind::Unknown, BadRequest)),
+            (410, _) if self.is_for_a_web_server => StatusCode::NOT_FOUND,
             (501, _) => {
                 return Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(answer.status().to_string())));
             }
@@ -263,10 +299,11 @@ impl Connector {
         let has_body = request.method() != Method::HEAD;
         let asks_for_a_listing = |query: &str| query.split('&').any(|it| ["list-type=2", "comp=list"].contains(&it));
         let is_listing = request.uri().query().is_some_and(asks_for_a_listing);
+        let is_azure = request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "comp=list"));
         let batch = request.body().as_bytes().filter(|_| request.uri().query() == Some("delete")).cloned();
         let answer = self.note_contact(self.send(request).await, began)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
-        if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
+        if bytes.is_some_and(|bytes| bytes > if is_listing { UNDECLARED_BYTES_MAX as u64 } else { SHORT_BYTES_MAX }) {
             return Ok(answer);
         }
         let (mut head, body) = answer.into_parts();
@@ -285,6 +322,8 @@ impl Connector {
             head.extensions.insert(code);
         } else if is_listing && head.status.is_success() && !is_a_listing(&body) {
             head.status = TO_RETRY;
+        } else if is_listing {
+            body = with_strays_as_folders(body, is_azure);
         } else if batch.is_some_and(|batch| blames_another_key(&batch, &body)) {
             let why = io::Error::other("the store has failed to delete an object that it was not asked to");
             return Err(HttpError::new(HttpErrorKind::Unknown, why));

@@ -19,7 +19,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use super::store::{Use, connect, root_cause};
 use super::turns::Turns;
 use super::{Fetched, ListedFile, Stamp};
-use crate::transport::{NoRoom, RangeRefused};
+use crate::transport::{BadRequest, NoRoom, RangeRefused};
 use crate::wire::{PULSE, cause_of_type};
 
 /// The requests that one call has under way at a time.
@@ -90,7 +90,9 @@ impl Remote {
             return Ok(Remote { store: connect(&site, wanted)?, key, site });
         }
         let url = url::Url::parse(url).map_err(io::Error::other)?;
-        let key = Key::from_url_path(url.path()).map_err(io::Error::other)?;
+        // No `..` may hide in the quotes, since the server would then leave the folder that was allowed.
+        Key::from_url_path(url.path()).map_err(io::Error::other)?;
+        let key = Key::parse(with_lone_percents_quoted(url.path())).map_err(io::Error::other)?;
         let site = url.origin().ascii_serialization();
         Ok(Remote { store: connect(&site, wanted)?, key, site })
     }
@@ -243,6 +245,14 @@ impl Remote {
     }
 }
 
+fn with_lone_percents_quoted(path: &str) -> String {
+    let is_a_quote =
+        |rest: &str| rest.as_bytes().first_chunk::<2>().is_some_and(|two| two.iter().all(u8::is_ascii_hexdigit));
+    let mut parts = path.split('%');
+    let first = parts.next().unwrap_or_default().to_owned();
+    parts.fold(first, |path, rest| path + if is_a_quote(rest) { "%" } else { "%25" } + rest)
+}
+
 /// An object's size and version. The answer to a HEAD need have no length, so a size of 0 calls for a second look.
 pub(super) async fn describe(store: &dyn ObjectStore, key: &Key) -> object_store::Result<ObjectMeta> {
     let found = store.head(key).await?;
@@ -263,6 +273,7 @@ fn explain(error: object_store::Error) -> io::Error {
         NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),
         NotSupported { .. } => io::Error::new(ErrorKind::Unsupported, text),
         _ if cause_of_type::<RangeRefused>(&error).is_some() => io::Error::new(ErrorKind::Unsupported, text),
+        _ if cause_of_type::<BadRequest>(&error).is_some() => io::Error::new(ErrorKind::PermissionDenied, BadRequest),
         _ if cause_of_type::<NoRoom>(&error).is_some() => io::Error::new(ErrorKind::StorageFull, NoRoom),
         PermissionDenied { .. } | Unauthenticated { .. } => {
             let fix = "check the keys (for S3, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY) and what they allow";

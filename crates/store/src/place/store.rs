@@ -10,12 +10,13 @@ use std::sync::{Arc, Mutex};
 
 use object_store::ObjectStore;
 use object_store::aws::S3CopyIfNotExists;
+use object_store::azure::AzureConfigKey;
 use object_store::http::HttpBuilder;
 use object_store::list::PaginatedListStore;
 use object_store::multipart::MultipartStore;
 use seamline_io::PerProcess;
 
-use crate::environment::variable;
+use crate::environment::{check_endpoint, variable};
 pub(super) use crate::transport::{ANSWER, AS_DELETION, IF_GENERATION, IF_MATCH, root_cause};
 use crate::transport::{Connector, Keys, retries};
 use crate::wire::Wire;
@@ -152,7 +153,9 @@ fn new_client(site: &str, wanted: Use, wire: Wire) -> io::Result<Client> {
             Client::of_bucket(builder.with_retry(retries()).with_http_connector(connector).build()?)
         }
         Some(("az", container)) => {
-            let store = azure::builder(container).with_retry(retries()).with_http_connector(connector).build()?;
+            let builder = azure::builder(container);
+            check_endpoint(builder.get_config_value(&AzureConfigKey::Endpoint), "the endpoint of the Azure account")?;
+            let store = builder.with_retry(retries()).with_http_connector(connector).build()?;
             keys.get_or_init(|| Keys::Azure(store.credentials().clone()));
             Client::of_bucket(store)
         }
@@ -165,9 +168,13 @@ fn new_client(site: &str, wanted: Use, wire: Wire) -> io::Result<Client> {
                 builder = builder.with_disable_bulk_delete(true);
             }
             builder = builder.with_copy_if_not_exists(S3CopyIfNotExists::Multipart);
-            Client::of_bucket(builder.with_retry(retries()).with_http_connector(connector).build()?)
+            let (configured, region) = (aws::region(&builder), connector.region.clone());
+            let store = builder.with_retry(retries()).with_http_connector(connector).build()?;
+            region.configured.get_or_init(|| (configured, store.credentials().clone()));
+            Client::of_bucket(store)
         }
         _ => {
+            let connector = connector.for_a_web_server();
             let server =
                 HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?;
             Client { objects: Arc::new(server), parts: None, pages: None }

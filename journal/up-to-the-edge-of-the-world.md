@@ -25,4 +25,19 @@ The scale at a pixel's centre was 1.4% off for pixels of 290 km near Robinson's 
 
 `polygons` sums the same areas by Green's theorem over a summed-area table, and so agrees with `areas` to a millionth. It used to have a method of its own.
 
+## A minimum in hectares
+`--min-area 1000ha` removed a patch of 1,459 ha at 38 degrees north, because the raster reached to 62 (V612). The package turned hectares into pixels by the smallest pixel of the raster, and refused if others were twice as large.
+
+| Option | Why not |
+|---|---|
+| The smallest pixel of the box that is solved | The whole map is still wrong, and a window differs from the whole |
+| A threshold for each tile | The map would depend on the tiles, and a patch on a seam has two |
+| An area for each row | It is right for degrees and Mercator, and wrong for a cone or a pole |
+| PROJ in the engine | A C library and its database on every node, for one table |
+
+So the package gives the engine the areas at some rows and columns, which it adds until interpolation is true to 0.1%, or failing that to 1%. The engine makes them integers, and a patch's size is their sum over its pixels. A grid whose pixels are alike still gets a count of pixels, so its maps and updates are as before. An update's reach is the count that is enough anywhere in the window.
+
+A grid that needs over 4,096 such areas is refused.
+
+## Tests
 `tests/python/test_any_crs.py` draws polygons and pixels on 17 grids, and checks them against a ray count, GDAL and `pyproj.Geod`.

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import argparse
+import io
 import json
 import re
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any
+from unicodedata import normalize
 
 from . import _native
 from ._areas import areas, sample
@@ -15,7 +17,7 @@ from ._drawn import Drawing, area_in, check_area_options
 from ._errors import BadInput, Error
 from ._legends import legend_in
 from ._maps import Map
-from ._min_area import in_pixels
+from ._min_area import min_area_options
 from ._outlines import polygons
 from ._polygons import is_polygons, rasterize
 from ._predict import predict
@@ -23,6 +25,7 @@ from ._predict import predict
 LEGEND_HELP = "the classes' names [default: those in the map]"
 # The program has these flags too, but takes no vector files for them.
 DRAWN = {"learn": ["annotations", "validate"], "evaluate": []}
+EXTENDED = ("label", "marginals", "export", "learn", "evaluate")
 MAP_FLAGS = ["pins", "aoi", "previous", "min-area"]
 
 
@@ -128,7 +131,7 @@ def table_of(found: dict[str, Any]) -> str:
 
     rows = [["class", "value", unit, "share", *["estimated", "95% interval"] * ("accuracy" in found)]]
     for it in found["classes"]:
-        name = "".join(letter if letter.isprintable() else "?" for letter in str(it["name"]))
+        name = "".join(letter if letter.isprintable() else "?" for letter in normalize("NFC", it["name"]))
         rows.append([name, str(it["value"]), amount(it[unit]), f"{it[unit] / whole:.1%}"])
         if "accuracy" in found:
             rows[-1] += [amount(it[f"estimated_{unit}"]), f"+/- {amount(it[f'margin_{unit}'])}"]
@@ -191,7 +194,10 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
         check_area_options(own.aoi, own.aoi_layer, own.aoi_margin)
         if is_polygons(own.aoi):
             own.aoi = drawing.burnt(area_in(own.aoi, own.aoi_layer, own.aoi_margin), operands[0])
-        own.min_area = own.min_area and in_pixels(own.min_area, operands[0])
+        if own.min_area:
+            options = min_area_options(own.min_area, operands[0])
+            own.min_area = options.pop("min_area")
+            rest += [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
     for flag in DRAWN.get(command, MAP_FLAGS):
         if (value := getattr(own, flag.replace("-", "_"))) is not None:
             rest.append(f"--{flag}={drawing.raster(value, operands[0]) if is_polygons(value) else value}")
@@ -201,11 +207,22 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
 def run(words: list[str], program: Callable[[list[str]], int]) -> int:
     """Runs a command line, with the `program` for all that it can do by itself. Gives the exit code."""
     command, rest = words[0] if words else "", words[1:]
+    for stream in (sys.stdout, sys.stderr):
+        if isinstance(stream, io.TextIOWrapper):
+            # As the program does, whatever the locale.
+            stream.reconfigure(encoding="utf-8", errors="surrogateescape")
+    if command == "help" and rest[:1] and rest[0] in (*COMMANDS, *EXTENDED):
+        return run([rest[0], "--help"], program)
+    if words in ([], ["help"], ["-h"], ["--help"]):
+        code = program(words)
+        lines = [f"  {name:<12} {own.__doc__}" for name, own in COMMANDS.items()]
+        print("\nCommands of the Python package:", *lines, sep="\n", file=sys.stderr if code else sys.stdout)
+        return code
     try:
         if own := COMMANDS.get(command):
             own(Parser(f"seamline {command}", description=own.__doc__), rest)
             return 0
-        if command in ("label", "marginals", "export", "learn", "evaluate"):
+        if command in EXTENDED:
             if "-h" in rest or "--help" in rest:
                 code = program(words)
                 print("\n" + own_flags(command).format_help(), end="")

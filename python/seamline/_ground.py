@@ -122,18 +122,14 @@ class Ground:
     @cached_property
     def pixel_area(self) -> float | None:
         """In square metres, if all pixels have about the same."""
-        return self.own_area(self.lattice_areas(Window(0, 0, self.height, self.width)))
+        return self.own_area(self.overall_areas())
 
-    def least_pixel_area(self) -> float:
-        """In square metres, for a grid whose pixels do not differ too much."""
-        if not self.crs:
-            raise BadInput(f"{self.name} has no CRS, so the size of its pixels is not known; give the area in pixels")
+    def overall_areas(self) -> Array:
+        """Those of some pixels all over the grid."""
         areas = self.lattice_areas(Window(0, 0, self.height, self.width))
-        if own := self.own_area(areas[areas > 0]):
-            return own
-        if not areas.max() < 2 * areas.min():
-            raise BadInput(f"some pixels of {self.name} are over twice as large as others; give the area in pixels")
-        return float(areas.min())
+        if not areas.any():
+            raise BadInput(f"{self.name} lies beyond the world of {self.globe.crs.name}; give it its true CRS")
+        return areas
 
     def areas(self, part: Window, is_wanted: Array) -> Array:
         """Of each wanted pixel of a window, in square metres. The grid must have a CRS."""

@@ -1,5 +1,7 @@
 """Shapes and hectares on grids of many CRSs, up to the edge of each one's world, against GDAL and geodesic areas."""
 
+import subprocess
+import sys
 from random import getrandbits
 
 import numpy as np
@@ -137,9 +139,9 @@ def test_a_polygon_around_a_pole_keeps_its_inside(name):
     assert (((rasters.read(burnt) == 1) != wanted) & grid.is_ground).sum() <= 3 < wanted.sum()
 
 
-def geodesic_hectares(grid, row, column):
-    """Those of one pixel, or None if some of it is off the globe."""
-    outline = shapely.get_coordinates(shapely.box(column, row, column + 1, row + 1).segmentize(0.05))
+def geodesic_hectares(grid, row, column, height=1, width=1):
+    """Those of some pixels, or None if some of them are off the globe."""
+    outline = shapely.get_coordinates(shapely.box(column, row, column + width, row + height).segmentize(0.05))
     degrees, is_ground = grid.places(*outline.T)
     return abs(pyproj.Geod(ellps="WGS84").polygon_area_perimeter(*degrees)[0]) / 1e4 if is_ground.all() else None
 
@@ -169,6 +171,11 @@ def test_a_map_that_fills_its_corners_has_the_area_of_the_earth(name):
     assert whole["hectares"] == pytest.approx(51_006_562_172, rel=0.01)
 
 
+def test_a_map_in_metres_that_claims_to_be_in_degrees_has_no_hectares():
+    with pytest.raises(seamline.BadInput, match="beyond the world of WGS 84"):
+        seamline.areas(rasters.write("map.tif", np.zeros((9, 9), np.uint8), crs="EPSG:4326"))
+
+
 @pytest.mark.parametrize("across, down, turn", [(3, 1, 0), (1, 4, 0), (2, 1, 30)])
 def test_a_margin_has_as_many_rows_as_columns(across, down, turn):
     transform = rasterio.Affine(across, 0, 5e5, 0, -down, 4e6) @ rasterio.Affine.rotation(turn)
@@ -195,3 +202,39 @@ def test_a_long_line_has_its_width_at_every_latitude():
     latitudes, west = 70 - 0.25 * (np.arange(240) + 0.5), np.zeros(240)
     metres = pyproj.Geod(ellps="WGS84").inv(west, latitudes, 0.004 * columns, latitudes)[2]
     assert metres == pytest.approx(60_000, rel=0.025)
+
+
+@pytest.mark.parametrize("name", [name for name in GRIDS if GRIDS[name][3] > 1e5 or "degrees" in name])
+def test_a_minimum_in_hectares_holds_all_over_the_map(name):
+    """Patches of class 1 have 1 to 16 pixels, and so have those of class 2, whose minimum is in pixels."""
+    grid, random = Grid(name), np.random.default_rng(getrandbits(32))
+    labels, patches = np.zeros((SIDE, SIDE), int), []
+    for top, left in random.permutation([(top, left) for top in range(1, SIDE, 6) for left in range(1, SIDE, 6)])[:150]:
+        (height, width), label = random.integers(1, 5, 2), random.choice([1, 1, 2])
+        if grid.is_ground[top - 1 : top + 6, left - 1 : left + 6].all():
+            labels[top : top + height, left : left + width] = label
+            patches.append((top, left, label, height * width, geodesic_hectares(grid, top, left, height, width)))
+    logits = np.where(grid.is_ground, 9 * np.eye(3)[labels].transpose(2, 0, 1) - 1, np.nan).astype(np.float32)
+    least = round(np.median([hectares for *_, hectares in patches if hectares]))
+    how = {"scores": "logits", "smoothing": 0, "trust_input": True, "min_area": f"1={least}ha,2=6"}
+    scores = grid.write("scores", logits)
+    whole = seamline.label(scores, tile=16, **how).labels
+    for top, left, label, pixels, hectares in patches:
+        if label == 2:
+            assert (whole[top, left] == 2) == (pixels >= 6)
+        elif hectares and abs(hectares / least - 1) > 0.015:
+            assert (whole[top, left] == 1) == (hectares > least), (top, left, hectares, least)
+    assert (seamline.label(scores, window=(54, 24, 66, 60), tile=25, **how).labels == whole[54:, 24:84]).all()
+
+
+def test_the_command_keeps_a_minimum_in_hectares_through_an_update():
+    logits = np.zeros((2, 3300, 60), np.float32)
+    command = "label scores.tif --scores logits --trust-input --min-area 1000ha --tile 64 -o map.tif".split()
+    for rows, more in [((20, 3280), []), ((20, 120, 3180, 3280), ["--update"])]:
+        logits[0] = 9
+        for row in rows:
+            logits[1, row : row + 3, 20:25] = 20
+        rasters.write("scores.tif", logits, crs="EPSG:4326", transform=from_origin(5, 71, 0.01, 0.01))
+        subprocess.run([sys.executable, "-m", "seamline", *command, *more], check=True)
+        # Such a patch has about 600 hectares in the north, and 1,450 in the south.
+        assert np.flatnonzero(rasters.read("map.tif")[:, 20])[::3].tolist() == [row for row in rows if row > 3000]

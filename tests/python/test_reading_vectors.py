@@ -218,3 +218,26 @@ def test_a_decimal_comma_does_not_begin_an_area_for_all_classes(area):
     scores = rasters.write("scores.tif", rasters.speckled(1, 40, 56, 2)[1])
     with pytest.raises(seamline.BadInput, match="decimal point"):
         seamline.label(scores, scores="logits", min_area=area)
+
+
+def test_a_name_with_an_accent_is_printed_under_an_ascii_locale():
+    Path("legend.json").write_text(json.dumps({"classes": CLASSES}))
+    ended = run("areas", "map.tif", "--legend", "legend.json", LC_ALL="C", PYTHONUTF8="0", PYTHONCOERCECLOCALE="0")
+    assert ended.returncode == 0 and "forêt" in ended.stdout, ended.stderr
+
+
+def test_the_help_lists_the_commands_of_the_package():
+    listed = {line.split()[0] for line in run("--help").stdout.splitlines() if line.startswith("  ")}
+    assert {"label", "predict", "rasterize", "polygons", "areas", "sample"} <= listed
+    assert "--reference" in run("help", "areas").stdout and "--aoi-margin" in run("help", "label").stdout
+
+
+def test_class_weights_may_have_spaces():
+    truth, logits = rasters.speckled(1, 40, 56, 2, 8)
+    rasters.write("features.tif", logits)
+    rasters.write("truth.tif", truth)
+    learn = "learn features.tif --annotations truth.tif --labels 2 --max-rounds 2 --json -o w.json --class-weights"
+    spaced, plain, nan = (run(*learn.split(), weights) for weights in ("1, 4", "1,4", "1,nan"))
+    assert spaced.returncode == 0, spaced.stderr
+    assert len({json.loads(it.stdout.splitlines()[-1])["weights_digest"] for it in (spaced, plain)}) == 1
+    assert nan.returncode == 2 and "give a number above 0" in nan.stderr

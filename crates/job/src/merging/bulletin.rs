@@ -54,7 +54,7 @@ pub(super) enum Patch {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Part {
     pub id: PieceId,
-    pub pixels: u64,
+    pub size: u64,
     /// The pieces beyond a seam that continue it.
     pub links: Vec<PieceId>,
     /// The other labels that it touches.
@@ -64,7 +64,7 @@ pub(super) struct Part {
     pub dead_end: Option<Situation>,
 }
 
-/// A small patch's pixels and its [choices](Patch::choices). While these stay, so does what it may join.
+/// A small patch's size and its [choices](Patch::choices). While these stay, so does what it may join.
 pub(super) type Situation = (u64, Vec<Label>);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -133,9 +133,9 @@ impl Patch {
         }
     }
 
-    /// Settles it if it has so many pixels, or nothing to join.
-    pub fn judge(&mut self, min_pixels: u64) {
-        let is_large = matches!(self, Patch::Open(parts) if pixels_of(parts) >= min_pixels);
+    /// Settles it if it is so large, or has nothing to join.
+    pub fn judge(&mut self, min_size: u64) {
+        let is_large = matches!(self, Patch::Open(parts) if size_of_all(parts) >= min_size);
         if is_large || self.whole().is_some_and(|parts| parts.iter().all(|part| part.beside.is_empty())) {
             *self = Patch::Settled;
         }
@@ -150,7 +150,7 @@ impl Patch {
 
     /// Its place in the order of small patches: by size, and then by a hash, so that equal ones do not queue up in rows.
     pub fn rank(&self) -> Option<(u64, u64)> {
-        self.whole().map(|parts| (pixels_of(parts), parts[0].id.wrapping_mul(0x9e37_79b9_7f4a_7c15)))
+        self.whole().map(|parts| (size_of_all(parts), parts[0].id.wrapping_mul(0x9e37_79b9_7f4a_7c15)))
     }
 
     /// The labels beside a small patch, in ascending order.
@@ -159,7 +159,7 @@ impl Patch {
     }
 
     pub fn situation(&self) -> Option<Situation> {
-        self.whole().map(|parts| (pixels_of(parts), self.choices()))
+        self.whole().map(|parts| (size_of_all(parts), self.choices()))
     }
 
     /// Its first piece, if it is known to have been stuck before in the same situation. It then takes no turn.
@@ -204,8 +204,8 @@ impl Piece {
     }
 }
 
-fn pixels_of(parts: &[Part]) -> u64 {
-    parts.iter().map(|part| part.pixels).sum()
+fn size_of_all(parts: &[Part]) -> u64 {
+    parts.iter().map(|part| part.size).sum()
 }
 
 /// Each value once, in ascending order.

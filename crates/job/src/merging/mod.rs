@@ -1,6 +1,6 @@
 //! A minimum mapping unit: once a labeling has been solved, its small patches join their neighbours.
 //!
-//! A *patch* is a set of pixels of one class that share sides. It is *small* if it has fewer pixels than its class needs,
+//! A *patch* is a set of pixels of one class that share sides. It is *small* if it has less area than its class needs,
 //! has no pin, and has some neighbour. In each *pass*, every small patch that is smaller than all the small ones beside it
 //! takes that class of its neighbours which costs the least score. No two such patches touch, so the costs are exact. Tiles
 //! have no part in that rule, so the result depends only on the labeling.
@@ -202,9 +202,10 @@ impl Merging {
         self.map.hole(self.tiling.shape().labels)
     }
 
-    /// A hole needs none.
-    fn min_pixels(&self, label: Label) -> u64 {
-        self.map.min_pixels.get(usize::from(label)).copied().unwrap_or(0)
+    /// In pixels, unless some minimum is an area of ground. A hole needs none.
+    fn min_size(&self, label: Label) -> u64 {
+        let sizes = self.map.min_ground.as_ref().map_or(&self.map.min_pixels, |ground| &ground.sizes);
+        sizes.get(usize::from(label)).copied().unwrap_or(0)
     }
 
     fn solve(

@@ -33,6 +33,8 @@ pub(super) struct State {
     is_surveyed: bool,
     pass: u32,
     fragments: Vec<Fragment>,
+    /// The ground that each covers, if any class's minimum is in that.
+    areas: Vec<u64>,
     /// For each seam, the fragment of each run.
     rims: Vec<Vec<u32>>,
     contacts: Vec<Contact>,
@@ -63,8 +65,8 @@ pub(super) struct Tile<'a> {
 /// The tile's pieces in one pass, and then those of its neighbours.
 struct Pieces {
     all: Vec<Piece>,
-    /// Those of each of its own.
-    pixels: Vec<u64>,
+    /// That of each of its own, as [`Merging::min_size`] counts it.
+    sizes: Vec<u64>,
     /// The piece of each fragment, and then of each ghost.
     of: Vec<u32>,
 }
@@ -84,6 +86,12 @@ impl Tile<'_> {
     pub fn begin(&mut self) {
         let ((labels, partition), is_solved) = (self.partition(), !self.state.solved.is_empty());
         self.state.fragments = partition.fragments(&labels);
+        if let Some(ground) = &self.job.map.min_ground {
+            self.state.areas = vec![0; self.state.fragments.len()];
+            for (&fragment, area) in partition.of_pixel.iter().zip(ground.pixel_areas.of(self.rect)) {
+                self.state.areas[fragment as usize] += area;
+            }
+        }
         let all = sorted(self.state.fragments.iter().map(|fragment| fragment.label).collect());
         for seam in &mut self.seams {
             let (fragments, runs) = partition.rim(seam.side).into_iter().unzip();
@@ -122,7 +130,7 @@ impl Tile<'_> {
 
     /// Whether another pass would change nothing, and no neighbour needs one.
     fn is_idle(&self, pieces: &Pieces) -> bool {
-        pieces.all[..pieces.pixels.len()].iter().all(|piece| piece.patch.is_at_rest())
+        pieces.all[..pieces.sizes.len()].iter().all(|piece| piece.patch.is_at_rest())
             && self.seams.iter().all(|seam| seam.own.is_final() || !seam.other.has_left(self.state.pass))
     }
 
@@ -132,7 +140,7 @@ impl Tile<'_> {
         let has_heard = self.add_ghosts(&mut pieces);
         self.describe(&mut pieces);
         assert!(has_heard && self.is_idle(&pieces), "merging has come to a standstill");
-        for piece in &mut pieces.all[..pieces.pixels.len()] {
+        for piece in &mut pieces.all[..pieces.sizes.len()] {
             self.state.unmerged += u64::from(piece.patch.stuck_at() == Some(piece.id));
             piece.patch = Patch::Settled;
         }
@@ -192,17 +200,21 @@ impl Tile<'_> {
         for &Contact { ends: [a, b], .. } in contacts.iter().filter(|it| label(it.ends[0]) == label(it.ends[1])) {
             sets.join(a, b);
         }
-        let mut pieces = Pieces { all: Vec::new(), pixels: Vec::new(), of: sets.numbered() };
-        for (&Fragment { label, pixels, first, is_settled }, &piece) in fragments.iter().zip(&pieces.of) {
+        let mut pieces = Pieces { all: Vec::new(), sizes: Vec::new(), of: sets.numbered() };
+        for (number, (fragment, &piece)) in fragments.iter().zip(&pieces.of).enumerate() {
+            let &Fragment { label, pixels, first, is_settled } = fragment;
             let (piece, Rect { top, left, width, .. }) = (piece as usize, self.rect);
             if piece == pieces.all.len() {
                 let (y, x) = (u64::from(first) / width as u64, u64::from(first) % width as u64);
                 let id = (top + y) * self.job.tiling.shape().width + left + x;
                 pieces.all.push(Piece { id, label, patch: Patch::Open(Vec::new()) });
-                pieces.pixels.push(0);
+                pieces.sizes.push(0);
             }
-            pieces.pixels[piece] += u64::from(pixels);
-            if is_settled || pieces.pixels[piece] >= self.job.min_pixels(label) {
+            pieces.sizes[piece] += match &self.job.map.min_ground {
+                Some(ground) => ground.size(label, pixels, self.state.areas[number]),
+                None => pixels.into(),
+            };
+            if is_settled || pieces.sizes[piece] >= self.job.min_size(label) {
                 pieces.all[piece].patch = Patch::Settled;
             }
         }
@@ -288,18 +300,18 @@ impl Tile<'_> {
     fn meetings(&self, pieces: &Pieces) -> Vec<[usize; 2]> {
         let ends = self.state.contacts.iter().map(|contact| contact.ends.map(|end| pieces.of[end as usize] as usize));
         ends.flat_map(|[a, b]| [[a, b], [b, a]])
-            .filter(|&[own, other]| own != other && own < pieces.pixels.len())
+            .filter(|&[own, other]| own != other && own < pieces.sizes.len())
             .collect()
     }
 
     /// Gives each of its open pieces all that is known of its patch.
     fn describe(&self, pieces: &mut Pieces) {
         let meetings = self.meetings(pieces);
-        let (own, ghosts) = pieces.all.split_at_mut(pieces.pixels.len());
-        for (piece, &pixels) in own.iter_mut().zip(&pieces.pixels).filter(|(piece, _)| piece.patch != Patch::Settled) {
+        let (own, ghosts) = pieces.all.split_at_mut(pieces.sizes.len());
+        for (piece, &size) in own.iter_mut().zip(&pieces.sizes).filter(|(piece, _)| piece.patch != Patch::Settled) {
             let (id, dead_end) = (piece.id, self.state.dead_ends.get(&piece.id).cloned());
             piece.patch =
-                Patch::Open(vec![Part { id, pixels, links: Vec::new(), beside: Vec::new(), vote: None, dead_end }]);
+                Patch::Open(vec![Part { id, size, links: Vec::new(), beside: Vec::new(), vote: None, dead_end }]);
         }
         for [piece, other] in meetings {
             let ghost = other.checked_sub(own.len()).map(|ghost| &ghosts[ghost]);
@@ -313,7 +325,7 @@ impl Tile<'_> {
                 _ => {}
             }
         }
-        own.iter_mut().for_each(|piece| piece.patch.judge(self.job.min_pixels(piece.label)));
+        own.iter_mut().for_each(|piece| piece.patch.judge(self.job.min_size(piece.label)));
     }
 
     /// Votes for each of its pieces that it can. If it lacks the price of some labels, it gives those instead.
@@ -321,7 +333,7 @@ impl Tile<'_> {
         let is_at_rest: Vec<_> = pieces.all.iter().map(|piece| piece.patch.is_at_rest()).collect();
         let rank = |(piece, is_at_rest): (&Piece, &bool)| piece.patch.rank().filter(|_| !is_at_rest);
         let ranks: Vec<_> = pieces.all.iter().zip(&is_at_rest).map(rank).collect();
-        let own = &ranks[..pieces.pixels.len()];
+        let own = &ranks[..pieces.sizes.len()];
         let mut votes: Vec<_> = own.iter().map(|rank| rank.map(|_| Vote::Costs(Vec::new()))).collect();
         for [piece, other] in self.meetings(pieces) {
             match (ranks[piece], ranks[other]) {
@@ -402,7 +414,7 @@ impl Tile<'_> {
     /// Ends the pass if each of its patches has a verdict, and says whether it did.
     fn relabel(&mut self, pieces: &mut Pieces) -> bool {
         let old = Vec::from_iter(pieces.all.iter().map(|piece| piece.label));
-        let own = &mut pieces.all[..pieces.pixels.len()];
+        let own = &mut pieces.all[..pieces.sizes.len()];
         let verdict = |piece: &Piece| piece.patch.verdict(|a, b| self.job.are_kept_apart(a, b));
         let Some(verdicts) = own.iter().map(verdict).collect::<Option<Vec<_>>>() else { return false };
         self.state.dead_ends.clear();

@@ -6,6 +6,7 @@ mod map;
 mod min_area;
 mod origin;
 mod packed;
+mod pixel_areas;
 mod scenes;
 mod threads;
 mod warm_start;

@@ -100,7 +100,7 @@ pub struct Learn {
     // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters. On the
     // tutorial's Landsat bands it finds 34% of the shrubs, but no farmland. No journal entry measures it.
     /// What a mistake on each class costs, compared with the others [default: all the same]
-    #[arg(long, value_name = "W0,W1,...", value_delimiter = ',')]
+    #[arg(long, value_name = "W0,W1,...", value_delimiter = ',', value_parser = |text: &str| positive(text.trim()))]
     class_weights: Option<Vec<f64>>,
 
     // Off by default, since inference takes up to L times as long, and a map can then stall. It lets some pairs of

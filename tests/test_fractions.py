@@ -416,7 +416,7 @@ def test_the_reports_say_that_a_raster_is_read_as_float32(tmp_path, goal, kind):
     assert "read_as" not in goal(write_row(tmp_path / "folder", logits - 1e4, np.ones(49))).done
 
 
-@pytest.mark.parametrize("cheap", [0.06, pytest.param(0.006, marks=pytest.mark.known_bug("M29"))])
+@pytest.mark.parametrize("cheap", [0.06, pytest.param(0.006, marks=pytest.mark.known_bug("M29", fails_with="'stalled' == 'converged'"))])
 def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path, cheap):
     """M29. The only cost is that of a border between two classes whose penalty is a small part of the others'."""
     features = np.zeros((3, 40, 40), "float32")

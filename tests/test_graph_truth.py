@@ -657,7 +657,7 @@ def test_a_labeling_pays_the_fewest_masks_where_many_conflict(tmp_path, has_free
     assert (scores[range(len(scores)), job.labels] == -1e9).sum() == (1 if has_free_label else 14_000)
 
 
-@pytest.mark.parametrize("tile", [pytest.param(8192, id="control"), pytest.param(2, marks=pytest.mark.known_bug("W14"))])
+@pytest.mark.parametrize("tile", [pytest.param(8192, id="control"), pytest.param(2, marks=pytest.mark.known_bug("W14", fails_with="assert -3 == 0"))])
 def test_a_chain_of_ties_gets_its_optimum_in_several_districts(tmp_path, tile):
     """Equal neighbours cost 1, and nothing else counts."""
     model = write_chunk(tmp_path, scores=np.zeros((1200, 2)), differ_scopes=chain_scopes(1200), differ_tables=[-np.eye(2)])

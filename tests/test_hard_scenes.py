@@ -29,7 +29,7 @@ def test_hard_scene(tmp_path, name):
         assert not scenes.promises_gap(name) or job.done["gap"] <= yardstick.allowed_gap(theirs)
 
 
-@pytest.mark.known_bug("M74")
+@pytest.mark.known_bug("M74", fails_with="'stalled' == 'converged'")
 def test_a_bay_with_strong_edges_converges(tmp_path):
     folder = scenes.make("bay-strong-wins-t64", 1).write(tmp_path)
     assert jobs.label(folder, "--tile", 64).done["status"] == "converged"

@@ -83,6 +83,6 @@ def test_a_label_that_is_seldom_the_best_gains_nothing_by_rounding(tmp_path):
     assert not job.labels.any()
 
 
-@pytest.mark.known_bug("W13")
+@pytest.mark.known_bug("W13", fails_with="where np.True_ = seams_stand_out")
 def test_seams_leave_no_trace_in_small_tiles_at_a_tight_tolerance(exact):
     assert not seams_stand_out(solve("--tile", TILE, tolerance=0.0001), exact, tolerance=0.0001, times=1.2)

@@ -25,12 +25,16 @@ def meet(cluster):
     rig.until(lambda: etcd(cluster, "n1").get("recoveries", 0) > 1, "n1 to meet n3")
 
 
-@pytest.mark.known_bug("X463", certain=False)
+@pytest.mark.known_bug("X463", fails_with="etcd has no quorum")
 def test_the_machine_returns_after_a_power_cut(up):
     cluster = up(5)
     cluster.voters()
     abandon_a_recovery(cluster)
     cluster.kill("n1", "n2")
-    cluster.start("n3", "n1", "n2")
+    # If the other two elected a leader before they met n3, they would know which side works.
+    cluster.start("n3")
+    rig.until(lambda: etcd(cluster, "n3"), "n3 to answer")
+    cluster.start("n1")
     meet(cluster)
+    cluster.start("n2")
     assert wait(lambda: confirmed_jobs(cluster, "n1"), 65), etcd(cluster, "n1").get("trouble")

@@ -115,7 +115,7 @@ def test_two_old_disks_of_five_undo_no_commit(up, tmp_path, last):
     all_serve(cluster, job)
 
 
-@pytest.mark.known_bug("A18")
+@pytest.mark.known_bug("A18", fails_with="vouches for the jobs")
 def test_a_majority_that_has_gone_back_while_the_other_voter_was_down_undoes_no_commit(up, tmp_path):
     """A18. The three disks are exactly what a power cut before the job would have left."""
     cluster = up(3)

@@ -46,7 +46,7 @@ def test_two_users_keep_no_third_from_uploading(up):
     assert upload(cluster, users.add(cluster, "eve"), 256)
 
 
-@pytest.mark.known_bug("G6", certain=False)
+@pytest.mark.known_bug("G6", fails_with="assert 0 == 3")
 def test_a_dry_run_foretells_the_refusal_of_an_upload(up, tmp_path):
     cluster = up(1, "--disk", "16MiB")
     use_up_the_uploads(cluster, cluster.token())
@@ -55,14 +55,14 @@ def test_a_dry_run_foretells_the_refusal_of_an_upload(up, tmp_path):
     assert foretold.returncode == outcome.returncode
 
 
-@pytest.mark.known_bug("G2", certain=False)
+@pytest.mark.known_bug("G2", fails_with="assert 0 == 3")
 def test_a_job_whose_shards_would_fill_the_nodes_is_refused(up):
     cluster = up(3, "--memory", "256MiB", "--disk", "4GiB")
     command = ("label", "mosaic:440x440", "--tile", 2, "--shards", 100_000, "--dry-run")
     assert jobs.run(*command, "--cluster", cluster.folder).returncode == 3
 
 
-@pytest.mark.known_bug("Q14", certain=False)
+@pytest.mark.known_bug("Q14", fails_with="refused: the job needs")
 def test_five_small_nodes_take_a_small_graph(up):
     cluster = up(5, "--memory", "256MiB")
     cluster.ask("label", "regions:3000", "--tile", 300, "--tolerance", 0, "--dry-run")

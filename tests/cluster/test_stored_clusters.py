@@ -306,7 +306,11 @@ def test_the_conversion_of_etcd_loses_nothing_if_it_is_killed_ever_later(unpack)
 
 @pytest.mark.parametrize("release", ["0.3.0"])
 @pytest.mark.parametrize(
-    "is_old", [pytest.param(False, id="control"), pytest.param(True, marks=pytest.mark.known_bug("W7"))]
+    "is_old",
+    [
+        pytest.param(False, id="control"),
+        pytest.param(True, marks=pytest.mark.known_bug("W7", fails_with="was started by engine")),
+    ],
 )
 def test_an_old_result_is_fetched_with_its_confidence(unpack, tmp_path, is_old):
     cluster = unpack("recovered").up("--reset-roots")

@@ -80,10 +80,14 @@ def forbid_pidfd_getfd():
     assert prctl(no_new_privileges, 1, 0, 0, 0) == prctl(set_seccomp, 2, program) == 0
 
 
-@pytest.mark.known_bug("T4", certain=False)
+@pytest.mark.known_bug("T4", fails_with="AssertionError: etcd's leader was deposed")
 def test_etcds_leader_outlasts_that_removal_where_a_node_may_not_reach_its_members_sockets(up):
+    """On a busy machine the removal can come too late for the leader to stall, so it must outlast five."""
     with ThreadPoolExecutor(1, initializer=forbid_pidfd_getfd) as confined:
-        assert keeps_its_term(confined.submit(up, 4).result())
+        for _ in range(5):
+            cluster = confined.submit(up, 4).result()
+            assert keeps_its_term(cluster), "etcd's leader was deposed"
+            cluster.kill(*cluster.pids)
 
 
 def test_a_cluster_outlasts_a_voter_falling_silent_every_five_seconds(up, long_work):

@@ -8,7 +8,8 @@ import rasters
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
-W31 = pytest.mark.known_bug("W31")
+UNROTATED = pytest.mark.known_bug("W31", fails_with="assert Affine(1.0, 0")
+FLAT = pytest.mark.known_bug("W31", fails_with="assert CRS.from_wkt(")
 
 
 def profile_of_the_map(folder, name, **place):
@@ -18,13 +19,13 @@ def profile_of_the_map(folder, name, **place):
         return raster.profile
 
 
-@pytest.mark.parametrize("name", ["map.tif", "map.vrt", pytest.param("map.zarr", marks=W31)])
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", pytest.param("map.zarr", marks=UNROTATED)])
 def test_a_rotated_map_lies_where_its_input_does(tmp_path, name):
     transform = rasters.TRANSFORM * rasters.Affine.rotation(30)
     assert profile_of_the_map(tmp_path, name, transform=transform)["transform"] == transform
 
 
-@pytest.mark.parametrize("name", ["map.tif", pytest.param("map.vrt", marks=W31), pytest.param("map.zarr", marks=W31)])
+@pytest.mark.parametrize("name", ["map.tif", pytest.param("map.vrt", marks=FLAT), pytest.param("map.zarr", marks=FLAT)])
 def test_a_map_keeps_a_vertical_crs(tmp_path, name):
     crs = rasterio.CRS.from_user_input("EPSG:32633+5773")
     assert profile_of_the_map(tmp_path, name, crs=crs)["crs"] == crs

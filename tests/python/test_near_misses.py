@@ -124,9 +124,13 @@ def test_scenes_of_which_none_shows_its_scale_are_refused(tmp_path):
 
 FLAT = {
     "control, a strip in one tile": (0, (8, 400), 0.05, 512),
-    "a strip in two tiles": pytest.param(0, (8, 400), 0.05, 256, marks=pytest.mark.known_bug("Z17")),
+    "a strip in two tiles": pytest.param(
+        0, (8, 400), 0.05, 256, marks=pytest.mark.known_bug("Z17", fails_with="Left contains")
+    ),
     "control, a small square": (1, (96, 96), 0.3, 256),
-    "a square": pytest.param(1, (128, 128), 0.3, 256, marks=pytest.mark.known_bug("Z17")),
+    "a square": pytest.param(
+        1, (128, 128), 0.3, 256, marks=pytest.mark.known_bug("Z17", fails_with="'stalled' == 'converged'")
+    ),
 }
 
 

@@ -76,7 +76,9 @@ def main() -> None:
             if it.get("executable") and it["profile"]["test"]:
                 program, crate = it["executable"], Path(it["manifest_path"]).parent
                 if crate.name in WITHOUT_CLOCKS:
-                    runs[program] = side_by_side.submit(passes, ["nice", "-n", "19", program], crate)
+                    # The sweeps of seeds use every core, so they give way to the long tests that use one.
+                    niceness = "19" if it["target"]["name"] == "seeds" else "5"
+                    runs[program] = side_by_side.submit(passes, ["nice", "-n", niceness, program], crate)
                 else:
                     runs[program] = in_turn.submit(passes, [program], crate)
         assert runs, "cargo has listed no tests"

@@ -1,5 +1,6 @@
 //! The promises hold for thousands of seeds, those seeds reach what they are meant to, and the checks can fail.
 
+use std::io::{Write, stderr};
 use std::sync::Arc;
 
 use seamline_protocol::Bug;
@@ -247,15 +248,26 @@ fn is_caught(bug: Bug, promise: Promise, first: u64) {
     tampering_is_caught(Tamper::WithNodes(Arc::new(move |node| node.plant(bug))), promise, first);
 }
 
+/// Every search tries these first. Each has caught a bug that only one seed in thousands catches.
+const RARE_CATCHES: &[u64] = &[];
+
 /// Some seed after the `first` that passes without the bug must break this promise with it.
 fn tampering_is_caught(tamper: Tamper, promise: Promise, first: u64) {
     let convicts = |(&seed, violation): (&u64, &Violation)| {
         violation.promise == promise && run(seed, Detail::Silent, None).is_ok()
     };
-    let caught = (first..first + 20 * SEEDS).step_by(100).any(|first| {
-        let sweep = Sweep::of(first..first + 100, usize::MAX, Some(tamper.clone()));
-        let proof = sweep.failures.iter().find(|&failure| convicts(failure));
-        proof.inspect(|(seed, violation)| println!("the bug is caught by seed {seed}: {violation}")).is_some()
+    let seeds = first..first + 20 * SEEDS;
+    let likely = RARE_CATCHES.iter().filter(|seed| seeds.contains(seed)).map(|&seed| seed..seed + 1);
+    let caught = likely.chain(seeds.clone().step_by(100).map(|first| first..first + 100)).any(|batch| {
+        let is_far = batch.end - batch.start > 1 && batch.start >= first + 200;
+        let sweep = Sweep::of(batch, usize::MAX, Some(tamper.clone()));
+        let Some((seed, violation)) = sweep.failures.iter().find(|&failure| convicts(failure)) else { return false };
+        println!("the bug is caught by seed {seed}: {violation}");
+        if is_far {
+            // Unlike `eprintln!`, this is shown though the test passes.
+            _ = writeln!(stderr(), "note: a search was long; add {seed} to RARE_CATCHES in {}", file!());
+        }
+        true
     });
     assert!(caught, "the bug went unnoticed");
 }

@@ -148,7 +148,7 @@ def test_runs_that_do_not_converge_leave_the_last_one_that_did(disk, nights):
     assert disk.kept("map.tif") == {"1": "set_aside", "4": "previous", "5": "current"}
 
 
-@pytest.mark.known_bug("Q40")
+@pytest.mark.known_bug("Q40", fails_with="where False = holds")
 def test_a_copy_of_an_index_in_another_folder_keeps_its_pieces(disk, nights, tmp_path):
     disk.publish("map.vrt", nights[0])
     rasterio.shutil.copy(disk.url("map.vrt"), tmp_path / "backup.vrt", driver="VRT")

@@ -147,7 +147,7 @@ def test_a_map_that_was_saved_again_needs_no_flag_and_comes_back_with_its_gaps(s
         assert np.array_equal(zarr.open_array(store.now() / OUT / "labels")[:], edited)
 
 
-@pytest.mark.known_bug("P4")
+@pytest.mark.known_bug("P4", fails_with="where False = <function array_equal")
 def test_a_reader_that_outlasts_two_replacements_gets_no_labels_under_other_names(store, nights):
     store.publish(OUT, nights[0])
     lazy = xarray.open_zarr((view := store.now()) / OUT, chunks=None)

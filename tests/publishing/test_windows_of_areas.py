@@ -30,7 +30,7 @@ def test_an_area_that_has_shrunk_under_the_same_name_needs_the_flag(disk, nights
     assert "--overwrite" in run(99).stderr
 
 
-@pytest.mark.known_bug("X446")
+@pytest.mark.known_bug("X446", fails_with="assert 2 == 0")
 def test_a_fetched_window_replaces_that_of_a_copy_of_its_area(disk, nights, tmp_path):
     area, copy = (rasters.write(tmp_path / name, np.ones((12, 100), np.uint8)) for name in ("area.tif", "copy.tif"))
     to, state = ("--window", "0,0,12x200", "-o", disk.url("map.tif")), ("--state", tmp_path / "state")

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use seamline_io::OutputError;
-use seamline_store::Place;
+use seamline_store::{Place, Tagged};
 
 use crate::draft::{Contents, Draft, Part};
 use crate::files::{self, Files};
@@ -182,12 +182,16 @@ impl Parent {
 impl Draft {
     /// Up to so many of the first bytes of each of some parts, as they are stored.
     pub fn read_heads(&self, parts: &[Part], bytes_max: u64) -> Result<Vec<Vec<u8>>, OutputError> {
-        let read = |part: &&Part| {
-            let mut head = Vec::new();
-            self.log.storage.open(&self.place_of(part), bytes_max)?.take(bytes_max).read_to_end(&mut head)?;
-            Ok(head)
+        let (storage, failed) = (&self.log.storage, |cause| self.log.failed(cause));
+        // Some stores refuse a range that reaches beyond an object's end.
+        let found = self.find(parts, Detail::Sizes).map_err(failed)?;
+        let read = |(part, file): &(&Part, Option<Tagged>)| {
+            let place = self.place_of(part);
+            let size = file.as_ref().ok_or_else(|| io::Error::other(format!("its part {place} is missing")))?.size;
+            let mut head = vec![0; size.min(bytes_max) as usize];
+            storage.open(&place, head.len() as u64)?.read_exact(&mut head).map(|()| head)
         };
-        each(self.log.storage.width(), parts, read).map_err(|cause| self.log.failed(cause))
+        each(storage.width(), parts.iter().zip(found), read).map_err(failed)
     }
 
     /// Gives some parts of one folder the content of files that an earlier version has. On a disk they become links, if

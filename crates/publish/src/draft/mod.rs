@@ -493,7 +493,7 @@ impl Draft {
     }
 
     /// Looks for parts, with one listing for each folder. The `detail` is for those that stay in place.
-    fn find(&self, parts: &[Part], detail: Detail) -> io::Result<Vec<Option<seamline_store::Tagged>>> {
+    pub(crate) fn find(&self, parts: &[Part], detail: Detail) -> io::Result<Vec<Option<seamline_store::Tagged>>> {
         let mut listings: Vec<(Place, Files)> = Vec::new();
         let mut found = Vec::new();
         for part in parts {

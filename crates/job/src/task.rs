@@ -135,7 +135,7 @@ impl Task {
         Ok(match (self, model) {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
             (Task::UpdateGrid(update), Opened::Grid(grid)) => {
-                Box::new(update.program(Labeling::new(grid, update.config)?.with_isa(isa), fetch)?)
+                Box::new(update.program(Labeling::new(grid, update.config)?.with_isa(isa), &about.map, fetch)?)
             }
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
                 Learning::new(scenes, about.survey()?.plan(), config, isa)?.into_program()

@@ -81,6 +81,8 @@ pub struct Updating {
     labeling: Labeling,
     parent: Arc<dyn Parent>,
     policy: UpdatePolicy,
+    /// A tile wakes only if all tiles within so many pixels of it are heirs.
+    margin: u64,
 }
 
 /// The tiles that take part in an update in which these may wake: they, their neighbours, and the hosts above them.
@@ -99,10 +101,11 @@ pub fn members(tiling: Tiling, may_wake: impl Iterator<Item = TileId>) -> BTreeS
 }
 
 impl Updating {
-    /// The labeling is that of the new model, with the parent's config.
-    pub fn new(mut labeling: Labeling, origin: Origin, parent: Arc<dyn Parent>) -> Updating {
+    /// The labeling is that of the new model, with the parent's config. The outermost heirs, in a `margin` of so many
+    /// pixels, are only there for what follows the solver.
+    pub fn new(mut labeling: Labeling, origin: Origin, parent: Arc<dyn Parent>, margin: u64) -> Updating {
         labeling.solver.hasten();
-        Updating { policy: UpdatePolicy::new(labeling.policy(), origin), labeling, parent }
+        Updating { policy: UpdatePolicy::new(labeling.policy(), origin), labeling, parent, margin }
     }
 
     /// The reach with which a dormant tile is asked to wake, if it is.
@@ -179,8 +182,11 @@ impl Algorithm for Updating {
     fn advance(&self, mut turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         let (tile, round) = (turn.tile, turn.round - turn.directive.start);
         if round == 0 {
-            let record =
-                if turn.round == 0 { self.examine(tile)? } else { self.restart(tile, turn.record.note.phase)? };
+            let record = if turn.round == 0 {
+                self.examine(tile)?
+            } else {
+                self.restart(tile, turn.record.note.phase, turn.directive.restarts_all)?
+            };
             return Ok(Some(Step::<Self> { record, ..Default::default() }));
         }
         let mut must_return = false;

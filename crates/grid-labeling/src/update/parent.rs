@@ -36,6 +36,9 @@ pub trait Parent: Send + Sync {
     /// `None` for a tile that cannot wake.
     fn inheritance(&self, tile: TileId) -> Result<Option<Inheritance>, InputError>;
 
+    /// Whether it has an inheritance. This fetches nothing.
+    fn is_heir(&self, tile: TileId) -> bool;
+
     /// Whether a tile reads its input in round 0. This fetches nothing.
     fn is_read_first(&self, tile: TileId) -> bool;
 }

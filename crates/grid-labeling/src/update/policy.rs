@@ -3,6 +3,9 @@
 //!
 //! Calls wake a flat area tile by tile, which can leave it with the wrong label. If that endangers the whole map's
 //! proof, the job *restarts* once, with all the flat tiles within reach, which are then solved together on cells.
+//!
+//! Held seams can also keep a few tiles from a proof that more would find. So rather than stall, the job restarts a last
+//! time with all the tiles within reach.
 
 use seamline_model::controller::{Assessment, Policy, Standing, Sum};
 use seamline_model::report::{self, Digest, Status};
@@ -35,6 +38,8 @@ pub struct UpdateSums {
     pub(super) local: [i128; 2],
     /// Whether a dormant one is about to wake.
     pub(super) is_called: bool,
+    /// Whether a dormant one is in debt, as some are if the parent's proof is short although it did not stall.
+    pub(super) has_debtors: bool,
     /// Whether one that has woken has a flat area.
     pub(super) is_flat: bool,
     pub(super) changed_tiles: u64,
@@ -69,7 +74,7 @@ impl UpdateSums {
         let labeling =
             PartialSums { worst: tile_gap(dormant.gap, tile), steps: dormant.is_in_debt.into(), ..Default::default() };
         let change = Terms { ceiling: dormant.ceiling_change, ..Terms::default() };
-        UpdateSums { labeling, change, is_called, ..UpdateSums::default() }
+        UpdateSums { labeling, change, is_called, has_debtors: dormant.is_in_debt, ..UpdateSums::default() }
     }
 }
 
@@ -83,6 +88,7 @@ impl Sum for UpdateSums {
             change: self.change + other.change,
             local: [0, 1].map(|i| self.local[i] + other.local[i]),
             is_called: self.is_called || other.is_called,
+            has_debtors: self.has_debtors || other.has_debtors,
             is_flat: self.is_flat || other.is_flat,
             changed_tiles: self.changed_tiles + other.changed_tiles,
             woken_tiles: self.woken_tiles + other.woken_tiles,
@@ -105,7 +111,9 @@ pub struct State {
     best_round: Round,
     /// See [`UpdatePolicy::is_costly`].
     is_costly: bool,
+    has_debtors: bool,
     restart: Option<Round>,
+    restarts_all: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -113,6 +121,8 @@ pub struct UpdateDirective {
     pub(super) labeling: Directive,
     /// The round that the tiles count as round 0.
     pub(super) start: Round,
+    /// Whether all tiles within reach wake then, and not only the flat ones.
+    pub(super) restarts_all: bool,
 }
 
 pub struct UpdatePolicy {
@@ -147,11 +157,11 @@ impl UpdatePolicy {
         self.is_short(sums.local) && slack < SLACK_KEPT * parents
     }
 
-    /// Not if the parent had no proof either, or if the user has limited the rounds.
-    fn may_restart(&self, round: Round) -> bool {
+    /// Not if the parent had stalled too, or if the user has limited the rounds.
+    fn may_restart(&self, round: Round, state: &State) -> bool {
         let config = self.labeling.config;
         let has_time = config.patience.is_none() && round.saturating_add(2 * self.lag()) < config.max_rounds;
-        has_time && self.origin.total.debt(config.tolerance) <= 0.0
+        has_time && (state.has_debtors || self.origin.total.debt(config.tolerance) <= 0.0)
     }
 
     /// The sums that a labeling of the whole map would have.
@@ -186,6 +196,7 @@ impl Policy for UpdatePolicy {
     }
 
     fn assess(&self, round: Round, sums: &UpdateSums, state: &mut State, _: &[State]) -> Assessment {
+        state.has_debtors |= sums.has_debtors;
         if round == 0 || state.restart == Some(round) {
             // No tile has its terms yet.
             return Assessment { best_round: state.best_round, ..Assessment::default() };
@@ -204,8 +215,14 @@ impl Policy for UpdatePolicy {
         if state.is_costly || !self.labeling.is_proved_by_its_own_round(&state.labeling) {
             let would_end = (matches!(assessment.standing, Standing::Converged) && !goes_on)
                 || assessment.stalls_at.is_some_and(|limit| round >= limit);
-            if would_end && sums.is_flat && self.may_restart(round) {
+            if would_end && sums.is_flat && self.may_restart(round, state) {
                 state.restart.get_or_insert(round + self.lag());
+            }
+            let is_stalling = matches!(assessment.standing, Standing::Open)
+                && assessment.stalls_at.is_some_and(|limit| round >= limit)
+                && state.restart < Some(round);
+            if is_stalling && !state.restarts_all && self.may_restart(round, state) {
+                (state.restart, state.restarts_all) = (Some(round + self.lag()), true);
             }
             goes_on |= state.restart.is_some();
             assessment.stalls_at.take_if(|_| state.restart > Some(round));
@@ -219,7 +236,11 @@ impl Policy for UpdatePolicy {
 
     fn direct(&self, round: Round, state: &mut State, is_ending: bool) -> UpdateDirective {
         let labeling = state.is_open.then(|| self.labeling.direct(round, &mut state.labeling, is_ending));
-        UpdateDirective { labeling: labeling.unwrap_or_default(), start: state.restart.unwrap_or(0) }
+        UpdateDirective {
+            labeling: labeling.unwrap_or_default(),
+            start: state.restart.unwrap_or(0),
+            restarts_all: state.restarts_all,
+        }
     }
 
     fn report(&self, sums: &UpdateSums, state: &State) -> Report {

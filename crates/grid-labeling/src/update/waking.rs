@@ -80,9 +80,14 @@ impl Updating {
     }
 
     /// The record with which the job starts again. A tile that has woken, or is flat, starts as if it had changed.
-    pub(super) fn restart(&self, tile: TileId, phase: Phase) -> Result<RecordOf<Self>, InputError> {
-        let mut record = self.blank_record(tile);
-        match self.parent.inheritance(tile)?.filter(|old| old.proof.is_flat || matches!(phase, Phase::Awake(_))) {
+    pub(super) fn restart(&self, tile: TileId, phase: Phase, wakes_all: bool) -> Result<RecordOf<Self>, InputError> {
+        let (mut record, tiling) = (self.blank_record(tile), self.labeling.tiling());
+        let around = tiling.rect(tile).grown(self.margin, tiling.shape().rect());
+        let wakes = |old: &Inheritance| {
+            matches!(phase, Phase::Awake(_))
+                || ((wakes_all || old.proof.is_flat) && tiling.covering(around).all(|other| self.parent.is_heir(other)))
+        };
+        match self.parent.inheritance(tile)?.filter(wakes) {
             Some(old) => self.restore(tile, &mut record, old, self.labeling.solver.survey(tile)?, None)?,
             None => record.note.phase = phase.clone(),
         }

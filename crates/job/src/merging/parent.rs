@@ -31,6 +31,13 @@ pub(super) struct Inherited {
     pub merged: Merged,
 }
 
+impl crate::Map {
+    /// How far from a tile that has woken merging may change pixels. A small patch reaches no further than it has pixels.
+    pub(crate) fn merging_reach(&self) -> u64 {
+        self.min_pixels.iter().max().map_or(0, |&pixels| pixels.min(u32::MAX.into()) + 1)
+    }
+}
+
 impl MergedParent {
     pub fn new(update: &Update, fetch: FetchBlob) -> MergedParent {
         let (pixels, loss) = update.origin().total.merged;

@@ -107,11 +107,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     let debtors = proof.debtors(config.tolerance)?;
     let seeds = BTreeSet::from_iter(read_first.union(&debtors).copied());
     proof.read(widened(tiling, Vec::from_iter(seeds.iter().copied()), RINGS_ON_LAND).into_iter())?;
-    let mut heirs = within_reach(tiling, seeds.into_iter(), |tile| proof.is_flat(tile))?;
-    // A patch that has become small cannot reach further than it has pixels.
-    if let Some(&reach) = about.map.min_pixels.iter().max() {
-        heirs = widened(tiling, heirs, reach.saturating_add(1).div_ceil(tiling.edge()));
-    }
+    let heirs = within_reach(tiling, seeds.into_iter(), |tile| proof.is_flat(tile))?;
+    let heirs = widened(tiling, heirs, about.map.merging_reach().div_ceil(tiling.edge()));
     proof.read(heirs.iter().flat_map(|&tile| tiling.neighbours(tile)).map(|(_, other)| other))?;
 
     let cause = |tile| Cause { is_suspect: suspects.contains(&tile), is_outdated, is_in_debt: debtors.contains(&tile) };

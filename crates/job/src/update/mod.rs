@@ -95,14 +95,19 @@ impl Update {
     }
 
     /// Its program over all the tiles of the grid.
-    pub(crate) fn program(&self, labeling: Labeling, fetch: FetchBlob) -> Result<Updating, InputError> {
+    pub(crate) fn program(
+        &self,
+        labeling: Labeling,
+        map: &crate::Map,
+        fetch: FetchBlob,
+    ) -> Result<Updating, InputError> {
         // A description may come over the network.
         let Plan { members, heirs, suspects, batch, .. } = &*self.plan;
         let tiles = labeling.tiling().tiles();
         if ![members, heirs, suspects].iter().all(|set| set.is_within(tiles)) || members.count() == 0 || *batch == 0 {
             return Err(senseless());
         }
-        Ok(Updating::new(labeling, self.plan.origin, self.inheritances(fetch)))
+        Ok(Updating::new(labeling, self.plan.origin, self.inheritances(fetch), map.merging_reach()))
     }
 
     pub(crate) fn inheritances(&self, fetch: FetchBlob) -> Arc<dyn Parent> {
@@ -133,6 +138,10 @@ impl Parent for Batches {
         let all: Vec<&[u8]> = postcard::from_bytes(&batch).map_err(|_| senseless())?;
         let own = all.get((heir % self.plan.batch) as usize).ok_or_else(senseless)?;
         postcard::from_bytes(own).map(Some).map_err(|_| senseless())
+    }
+
+    fn is_heir(&self, tile: TileId) -> bool {
+        self.plan.heirs.number(tile).is_some()
     }
 
     fn is_read_first(&self, tile: TileId) -> bool {

@@ -12,6 +12,7 @@
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
 //! | `goal`, `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
+//! | `overflow` | A spec or a request that is too long to be sent but as blobs |
 //! | `likeness` | A model without its data, for a node that must not open it |
 //! | `file_survey` | Whether a node may read all of a model's files, and whose results they are |
 //! | `engine` | The fingerprint of this build, to which every job is pinned |
@@ -40,6 +41,7 @@ mod masked;
 mod merging;
 mod model;
 mod output;
+mod overflow;
 mod planning;
 mod sketch;
 mod sourced;
@@ -63,6 +65,7 @@ pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Measure, Painter, Piece,
     PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
+pub use overflow::Overflow;
 pub use planning::{Planned, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::{FeatureReading, is_raster, may_have_a_recorded_owner, real_name, rects};

@@ -13,13 +13,12 @@ use crate::masked::Masked;
 use crate::merging::{MergedParent, Merging};
 use crate::sourced::{Sourced, Units};
 use crate::update::{FetchBlob, Members};
-use crate::{About, Backdrop, Blobs, Form, Goal, Likeness, Model, NoBlobs, Opened, Settings, Task, Upload, engine};
+use crate::{
+    About, Backdrop, Blobs, Form, Goal, Likeness, Model, NoBlobs, Opened, Overflow, Settings, Task, Upload, engine,
+};
 
 /// What [`Spec::open`] gives, and the memory that the model keeps.
 type Opening = ((Opened, u64), Admitted);
-
-/// A larger spec does not record its model's [`About`], since the two might not fit in a submission.
-const RECORDING_BYTES_MAX: usize = 480 << 10;
 
 /// It precedes a spec that is [unpinned](Spec::unpinned).
 const UNPINNED: &[u8] = b"unpinned ";
@@ -129,11 +128,11 @@ impl Spec {
             spec: &'a Spec,
             about: About,
         }
-        let plain = serde_json::to_vec(self).expect("a spec is JSON");
-        let Some(model) = self.source.shared().filter(|_| plain.len() <= RECORDING_BYTES_MAX) else {
-            return plain.into();
+        let text = match self.source.shared() {
+            Some(model) => serde_json::to_vec(&Recorded { spec: self, about: model.about() }),
+            None => serde_json::to_vec(self),
         };
-        serde_json::to_vec(&Recorded { spec: self, about: model.about() }).expect("a spec is JSON").into()
+        text.expect("a spec is JSON").into()
     }
 
     /// Makes an encoded spec [take its files as it finds them](seamline_io::unpinned). The result is never stored.
@@ -141,11 +140,18 @@ impl Spec {
         [UNPINNED, spec].concat().into()
     }
 
+    /// Reads a submission's spec, which may be [in blobs](Overflow).
+    pub fn load(spec: &[u8], blobs: &dyn Blobs) -> Result<Spec, InputError> {
+        if let Some(spec) = spec.strip_prefix(UNPINNED) {
+            return seamline_io::unpinned::decoding(|| Spec::load(spec, blobs));
+        }
+        let Some(overflow) = Overflow::of(spec) else { return Spec::decode(spec) };
+        let (text, _room) = overflow.fetch(blobs)?;
+        Spec::decode(&text)
+    }
+
     /// Reads what [`Spec::encode`] wrote, in this engine or in another.
     pub fn decode(spec: &[u8]) -> Result<Spec, InputError> {
-        if let Some(spec) = spec.strip_prefix(UNPINNED) {
-            return seamline_io::unpinned::decoding(|| Spec::decode(spec));
-        }
         let senseless = |error| {
             InputError::Unreadable(format!("a job's spec makes no sense here ({error}); run one version on all nodes"))
         };

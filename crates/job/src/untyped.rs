@@ -14,12 +14,13 @@ const CONTAINER_BYTES: usize = 400;
 
 /// Enough for a weight for each class, many times over.
 const SETTINGS_BYTES_MAX: usize = 1 << 20;
-/// Enough for as many files as a submission can name.
-const RECORD_BYTES_MAX: usize = 24 << 20;
+/// A record may name any number of files, so it may take this much, and so much more for each byte of its strings.
+const RECORD_BYTES: usize = 8 << 20;
+const RECORD_GROWTH: usize = 32;
 
 /// Reads the settings of a request, unless they are far more than any task has.
 pub fn read_settings<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Settings, D::Error> {
-    match Limited(&Cell::new(SETTINGS_BYTES_MAX)).deserialize(deserializer)? {
+    match (Limited { left: &Cell::new(SETTINGS_BYTES_MAX), growth: 0 }).deserialize(deserializer)? {
         Value::Object(settings) => Ok(settings),
         _ => Err(Error::custom("the settings must be an object")),
     }
@@ -27,17 +28,25 @@ pub fn read_settings<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Setti
 
 /// Reads what a weights file is to say of its data.
 pub(crate) fn read_record<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Value, D::Error> {
-    Limited(&Cell::new(RECORD_BYTES_MAX)).deserialize(deserializer)
+    Limited { left: &Cell::new(RECORD_BYTES), growth: RECORD_GROWTH }.deserialize(deserializer)
 }
 
 /// Reads a value within the bytes that are left.
 #[derive(Clone, Copy)]
-struct Limited<'a>(&'a Cell<usize>);
+struct Limited<'a> {
+    left: &'a Cell<usize>,
+    /// What each byte of a key or a string adds to them.
+    growth: usize,
+}
 
 impl Limited<'_> {
     fn spend<E: Error>(self, bytes: usize) -> Result<(), E> {
-        self.0.set(self.0.get().checked_sub(bytes).ok_or_else(|| E::custom("too many values"))?);
+        self.left.set(self.left.get().checked_sub(bytes).ok_or_else(|| E::custom("too many values"))?);
         Ok(())
+    }
+
+    fn earn(self, text: &str) {
+        self.left.set(self.left.get().saturating_add(self.growth * text.len()));
     }
 }
 
@@ -78,6 +87,7 @@ impl<'de> Visitor<'de> for Limited<'_> {
     }
 
     fn visit_str<E>(self, value: &str) -> Result<Value, E> {
+        self.earn(value);
         Ok(value.into())
     }
 
@@ -93,7 +103,8 @@ impl<'de> Visitor<'de> for Limited<'_> {
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Value, A::Error> {
         self.spend(CONTAINER_BYTES)?;
         let mut object = Map::new();
-        while let Some(key) = entries.next_key()? {
+        while let Some(key) = entries.next_key::<String>()? {
+            self.earn(&key);
             object.insert(key, entries.next_value_seed(self)?);
         }
         Ok(object.into())
@@ -105,6 +116,14 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_record_of_a_hundred_thousand_scenes_is_read() {
+        let scene = json!({"name": "00001", "height": 512, "width": 512, "annotated": 7});
+        let file = json!({"name": "1/features.npy", "bytes": 9, "sample_digest": "0".repeat(32)});
+        let record = json!({"scenes": vec![scene; 100_000], "files": vec![file; 100_000]});
+        assert!(read_record(&mut serde_json::Deserializer::from_str(&record.to_string())).is_ok());
+    }
 
     /// K43.
     #[test]

@@ -35,6 +35,7 @@ mod metered_disk;
 mod net;
 mod node;
 mod output;
+mod overflow;
 mod painters;
 mod painting;
 mod peers;

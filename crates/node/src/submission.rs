@@ -8,12 +8,13 @@ use bytes::Bytes;
 use seamline_io::pulse;
 use seamline_job::{Authors, Blobs, FileSurvey, Source, Spec};
 use seamline_model::InputError;
-use seamline_protocol::{Claim, Outline, Submission, Voids};
+use seamline_protocol::{BlobId, Claim, Outline, Submission, Voids};
 use seamline_publish::Authorship;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::api::{Description, Error, Input, JobId, JobRequest, JobView};
+use crate::overflow;
 use crate::request_hashes::RequestHashes;
 use crate::unlogged::{Ownership, hashed_name};
 
@@ -22,7 +23,7 @@ const NAME_CHARACTERS_MAX: usize = 80;
 /// A longer setting, such as a weight for each class, is cut short, since every list of jobs carries it.
 const SETTING_CHARACTERS_MAX: usize = 200;
 
-/// A submission, and the blobs of its manifests if those have only now been made.
+/// A submission, and those of its blobs that have only now been made: of its manifests, or of its spec.
 pub(crate) type Checked = (Submission, Vec<Bytes>);
 
 #[derive(Serialize)]
@@ -68,10 +69,11 @@ pub(crate) fn submission(
 pub(crate) fn survey_files(
     spec: &[u8],
     reader: Option<Reader>,
-    manifests: Option<Arc<dyn Blobs>>,
+    blobs: Arc<dyn Blobs>,
+    reads_manifests: bool,
 ) -> Result<Authors, InputError> {
     let mut survey = FileSurvey::new(reader.map(Reader::authorship));
-    survey.add_model(&Spec::decode(spec)?.source, manifests)?;
+    survey.add_model(&Spec::load(spec, &*blobs)?.source, reads_manifests.then_some(blobs))?;
     Ok(survey.into_authors())
 }
 
@@ -79,22 +81,24 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
     let spec = request.spec()?;
     let title = seamline_protocol::shortened(&spec.source.about().name);
     let outline = Outline::of(&*spec.program(blobs)?);
-    let blobs = spec.blobs().iter().map(|name| name.parse()).collect::<Result<_, _>>().map_err(Error::Invalid)?;
+    let names = spec.blobs();
+    let mut blobs = names.iter().map(|name| name.parse()).collect::<Result<Vec<_>, _>>().map_err(Error::Invalid)?;
+    let (encoded, mut made) = overflow::of_spec(spec.encode(), blobs.len());
+    blobs.extend(made.iter().map(|blob| BlobId::of(blob)));
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| serde_json::to_vec(to).expect("it came as JSON").into());
     let hashes = RequestHashes::of(&request).with_model(&spec.source);
     let stored = StoredDescription { shown: Description::new(&request, &spec)?, hashes };
     let description = serde_json::to_vec(&stored).expect("it is JSON").into();
-    let made = match (&request.model, &spec.source) {
-        (Input::Named(_), Source::Shared(model)) => model.manifest_blobs(),
-        _ => Vec::new(),
-    };
+    if let (Input::Named(_), Source::Shared(model)) = (&request.model, &spec.source) {
+        made.extend(model.manifest_blobs());
+    }
     let submission = Submission {
         key: key_of(&claim, &request),
         claim,
         title,
         description,
-        spec: spec.encode(),
+        spec: encoded,
         outline,
         blobs,
         shards,

@@ -1,4 +1,4 @@
-//! A spec is JSON, and must stay under a megabyte. Tens of thousands of weights fit only as bytes.
+//! A spec is JSON, in which tens of thousands of weights are far shorter and quicker to read as bytes.
 
 use std::ops::Deref;
 use std::sync::Arc;

@@ -116,7 +116,7 @@ impl Surroundings for Solitude {
     /// A job that is not opened waits, and so stays as its own engine has left it.
     fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {
         Box::new(move || {
-            let spec = Spec::decode(&spec);
+            let spec = Spec::load(&spec, &driver);
             if !spec.as_ref().is_ok_and(|spec| spec.engine != seamline_job::engine()) {
                 driver.input(Input::Opened(job, spec.and_then(|spec| spec.program(Arc::new(driver.clone())))));
             }

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use reqwest::Method;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder};
 use seamline_model::{Round, TileId};
 use seamline_protocol::BlobId;
 use serde::Serialize;
@@ -19,7 +20,7 @@ use super::nodes::{Nodes, broken, json, send};
 use crate::api::{Error, EstimateView, JobId, JobRequest, JobView, MemberView, State};
 use crate::release::SUBMITTING_HEADER;
 use crate::trust::Token;
-use crate::{machine, tiles};
+use crate::{machine, overflow, tiles};
 
 /// The wait before a request is repeated. It doubles, up to a limit.
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(20);
@@ -177,8 +178,29 @@ impl Remote {
     }
 
     pub async fn estimate_before_upload(&self, request: &JobRequest) -> Result<EstimateView, Error> {
-        let post = |node: &str| self.nodes.request(node, Method::POST, "estimate").header(SUBMITTING_HEADER, "true");
-        self.persist(async |node| json(post(node).json(request)).await).await
+        let body = self.body_of(request).await?;
+        self.persist(async |node| json(self.posting(node, "estimate", &body).header(SUBMITTING_HEADER, "true")).await)
+            .await
+    }
+
+    /// Posts a job's request, of any size.
+    pub async fn post_job<T: DeserializeOwned>(&self, path: &str, request: &JobRequest) -> Result<T, Error> {
+        let body = self.body_of(request).await?;
+        self.persist(async |node| json(self.posting(node, path, &body)).await).await
+    }
+
+    /// Sends the blobs of a request that is too long for a body.
+    async fn body_of(&self, request: &JobRequest) -> Result<Bytes, Error> {
+        let text = serde_json::to_vec(request).map_err(|why| Error::Invalid(format!("the job cannot be sent: {why}")));
+        let (body, blobs) = overflow::of_request(text?.into());
+        for blob in blobs {
+            self.put_blob(blob).await?;
+        }
+        Ok(body)
+    }
+
+    fn posting(&self, node: &str, path: &str, body: &Bytes) -> RequestBuilder {
+        self.nodes.request(node, Method::POST, path).header(CONTENT_TYPE, "application/json").body(body.clone())
     }
 
     /// A job that is gone after an attempt without an answer was forgotten by that attempt, for all that the client can know.
@@ -260,15 +282,16 @@ impl Remote {
     /// Asks a few nodes to open a job's model. The error is that of the first which cannot. Any other that turns out to be
     /// unable is given none of the job's work.
     pub async fn check_readable(&self, request: &JobRequest, has_paths: bool) -> Result<(), Error> {
+        let body = self.body_of(request).await?;
         // One answer is waited for, so that a path which the operator has not allowed is found out on a slow day too.
         // The client has opened the model itself, so what is invalid there is not what it sees here.
         let mut first = pin!(async {
-            match self.post::<Value>("check", request).await {
+            match self.persist(async |node| json::<Value>(self.posting(node, "check", &body)).await).await {
                 Err(Error::Unreadable(why) | Error::Invalid(why)) => Err(Error::Unreadable(why)),
                 _ => Ok(()),
             }
         });
-        let mut others = pin!(self.check_on_others(request, if has_paths { CHECKS_OF_PATHS } else { 1 }));
+        let mut others = pin!(self.check_on_others(&body, if has_paths { CHECKS_OF_PATHS } else { 1 }));
         tokio::select! {
             verdict = &mut first => verdict?,
             verdict = &mut others => return first.await.and(verdict),
@@ -277,13 +300,13 @@ impl Remote {
         if has_paths { others.await } else { Ok(()) }
     }
 
-    async fn check_on_others(&self, request: &JobRequest, count: usize) -> Result<(), Error> {
+    async fn check_on_others(&self, body: &Bytes, count: usize) -> Result<(), Error> {
         let others = async |node: &str| {
             let members = self.nodes.members(node).await?.into_iter();
             Ok(members.filter(|member| member.up && member.address != node).collect())
         };
         let checks = stream::iter(varied_sample(self.persist(others).await?, count)).map(async |member| {
-            let check = json::<Value>(self.nodes.request(&member.address, Method::POST, "check").json(request));
+            let check = json::<Value>(self.posting(&member.address, "check", body));
             match timeout(if member.role.is_core() { CHECK_TIMEOUT } else { WORKERS_CHECK_TIMEOUT }, check).await {
                 Ok(Err(Error::Unreadable(why))) => Err(Error::Unreadable(format!("on {}, {why}", member.name))),
                 _ => Ok(()),

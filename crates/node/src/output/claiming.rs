@@ -31,7 +31,7 @@ impl Service {
         seen: Option<Positions>,
     ) -> Result<(), Error> {
         check_absolute(&to)?;
-        let Spec { source, task, .. } = Spec::decode(&submission.spec)?;
+        let Spec { source, task, .. } = Spec::decode(&self.whole_text(submission.spec.clone()).await?.0)?;
         let model = source.about();
         to.window.map(|window| Window(window).within(&model)).transpose()?;
         let applicant = self.applicant(&self.user.name, None).await?;

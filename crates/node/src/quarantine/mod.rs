@@ -58,14 +58,14 @@ impl Subject {
     /// only the model's [likeness](seamline_job::Likeness), and opens no input.
     pub fn program(self: &Arc<Self>) -> Result<Arc<dyn Program>, InputError> {
         if !child::is_allowed() {
-            return Spec::decode(&self.spec)?.program(self.blobs.clone());
+            return Spec::load(&self.spec, &*self.blobs)?.program(self.blobs.clone());
         }
         let Answer::Opened(likeness, needs) =
             self.call(|| Request::Open).map_err(|setback| setback.of("opening the input"))?
         else {
             unreachable!("each request has one kind of answer")
         };
-        let program = Spec::decode(&self.spec)?.program_without_data(*likeness)?;
+        let program = Spec::load(&self.spec, &*self.blobs)?.program_without_data(*likeness)?;
         self.workspace_bytes.store(needs.workspace_bytes, Ordering::Relaxed);
         self.programs.fetch_add(1, Ordering::Relaxed);
         let (upcoming, cache_bytes) = Default::default();
@@ -92,7 +92,7 @@ impl Subject {
     /// See [`Source::stored_bytes`](seamline_job::Source::stored_bytes).
     pub fn stored_bytes(&self) -> Result<Option<u64>, InputError> {
         if !child::is_allowed() {
-            return Ok(Spec::decode(&self.spec)?.source.stored_bytes());
+            return Ok(Spec::load(&self.spec, &*self.blobs)?.source.stored_bytes());
         }
         match self.call(|| Request::StoredBytes).map_err(|setback| setback.of("looking at the input"))? {
             Answer::StoredBytes(bytes) => Ok(bytes),
@@ -103,7 +103,7 @@ impl Subject {
     /// See [`survey_files`].
     pub fn survey_files(&self, reader: Option<Reader>, reads_manifests: bool) -> Result<Authors, InputError> {
         if !child::is_allowed() {
-            return survey_files(&self.spec, reader, reads_manifests.then(|| self.blobs.clone()));
+            return survey_files(&self.spec, reader, self.blobs.clone(), reads_manifests);
         }
         match self
             .call(|| Request::SurveyFiles { reader: reader.clone(), reads_manifests })
@@ -117,7 +117,7 @@ impl Subject {
     /// Opens the model for the confidence in its labeling.
     pub fn confidence(self: &Arc<Self>) -> Result<Box<dyn Confidence>, InputError> {
         if !child::is_allowed() {
-            return Ok(Box::new(Conditionals::open(&Spec::decode(&self.spec)?, self.blobs.clone())?));
+            return Ok(Box::new(Conditionals::open(&Spec::load(&self.spec, &*self.blobs)?, self.blobs.clone())?));
         }
         match self.call(|| Request::OpenConfidence).map_err(|setback| setback.of("opening the input"))? {
             Answer::ReadingBytes(reading_bytes) => {

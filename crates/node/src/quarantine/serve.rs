@@ -118,7 +118,7 @@ impl Input {
             Request::Open => {
                 let mut place = self.program.lock().unwrap_or_else(PoisonError::into_inner);
                 place.take();
-                let (program, likeness) = Spec::decode(&self.spec)?.program_and_likeness(self.parent.clone())?;
+                let (program, likeness) = self.spec()?.program_and_likeness(self.parent.clone())?;
                 Answer::Opened(likeness.into(), place.insert(program).needs())
             }
             Request::Advance { turn, upcoming, cache_bytes } => {
@@ -139,10 +139,9 @@ impl Input {
                 Answer::Output(Json(call.carry_out(self.parent.write_output, notes, self.parent.clone())))
             }
             Request::Piece(step) => Answer::Output(Json(self.store(step))),
-            Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
+            Request::StoredBytes => Answer::StoredBytes(self.spec()?.source.stored_bytes()),
             Request::SurveyFiles { reader, reads_manifests } => {
-                let manifests = reads_manifests.then(|| self.parent.clone() as Arc<dyn Blobs>);
-                Answer::Authors(survey_files(&self.spec, reader, manifests)?)
+                Answer::Authors(survey_files(&self.spec, reader, self.parent.clone(), reads_manifests)?)
             }
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
             Request::Confidence { measure, rect, labels } => {
@@ -151,7 +150,7 @@ impl Input {
                 Answer::Confidence(conditionals.of_labels(measure, rect, &labels)?)
             }
             Request::Backdrop(corner, step) => {
-                let source = Spec::decode(&self.spec)?.source;
+                let source = self.spec()?.source;
                 source.fetch_manifests_from(&(self.parent.clone() as Arc<dyn Blobs>));
                 let backdrop = source.backdrop();
                 Answer::Picture(backdrop.expect("the node has seen that it has one").paint(corner, step)?.into())
@@ -163,8 +162,8 @@ impl Input {
         let mut writer = self.piece.lock().unwrap_or_else(PoisonError::into_inner);
         match step {
             PieceStep::Begin(Json(piece)) => {
-                let painter = Spec::decode(&self.spec)
-                    .and_then(|spec| Painter::new(&spec, false, || unreachable!("it paints nothing")));
+                let painter =
+                    self.spec().and_then(|spec| Painter::new(&spec, false, || unreachable!("it paints nothing")));
                 *writer = Some(painter.map_err(Error::from)?.piece_writer(&piece)?()?);
             }
             PieceStep::Add(block) => writer.as_mut().expect("the piece has been begun").add(block)?,
@@ -175,12 +174,16 @@ impl Input {
         Ok(serde_json::Value::Null)
     }
 
+    fn spec(&self) -> Result<Spec, InputError> {
+        Spec::load(&self.spec, &*self.parent)
+    }
+
     fn program(&self) -> Result<Arc<dyn Program>, InputError> {
-        opened(&self.program, || Spec::decode(&self.spec)?.program(self.parent.clone()))
+        opened(&self.program, || self.spec()?.program(self.parent.clone()))
     }
 
     fn conditionals(&self) -> Result<Arc<Conditionals>, InputError> {
-        opened(&self.conditionals, || Conditionals::open(&Spec::decode(&self.spec)?, self.parent.clone()).map(Arc::new))
+        opened(&self.conditionals, || Conditionals::open(&self.spec()?, self.parent.clone()).map(Arc::new))
     }
 }
 

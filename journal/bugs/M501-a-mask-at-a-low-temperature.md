@@ -1,4 +1,4 @@
-# M501. A mask spoils the marginals of a graph of whole numbers at a low temperature (open)
+# M501. A mask spoils the marginals of a graph of whole numbers at a low temperature
 
 **Found by** a tester of graphs, against enumeration. **Kind:** wrong answer, without a fault, at an unusual setting.
 
@@ -11,4 +11,8 @@ The graph on which it was found, also of two variables, was off by 0.005 at a te
 `is_too_coarse` looks only at the rounding of the input, and is false if `rounding.terms` is 0, as it is for whole numbers. So `has_unit_for` holds, `finer_precision` does not lift the mask, and nothing is refused.
 The temperature in the solver's own units needs a minimum too.
 
-**Open.** No fix has been tried.
+**Fix.** The temperature is now measured in the solver's own units. With fewer than 4,096 of them the solver takes more bits if the scores leave room, and otherwise the masks are lifted as they are for fractions. If it still has fewer than 64, or 16 for each factor at a variable, the job is refused with the least temperature that would do.
+
+The same fault needed no mask: the solver never added more than 32 bits, so any graph of whole numbers was wrong below a temperature of about 1e-9.
+
+**Tests.** `tests/test_masks_at_low_temperatures.py`, against enumeration.

@@ -49,6 +49,8 @@ use crate::witness::Witness;
 const TEMPERATURE_BITS: u32 = 32;
 /// It is about 2^this if the sums along forbidden entries may not fit anyway. That leaves them 2^27 temperatures.
 const CRAMPED_TEMPERATURE_BITS: u32 = 20;
+/// With fewer than 2^this, it is worth taking a graph's huge entries out of the way.
+const FINE_TEMPERATURE_BITS: u32 = 12;
 
 /// Everything, besides the graph and its tiles, that decides the marginals.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,8 +133,20 @@ impl Scale {
         let has_room = for_span.is_some();
         let temperature_bits = if has_room { TEMPERATURE_BITS } else { CRAMPED_TEMPERATURE_BITS };
         let wanted = temperature_bits.saturating_sub((temperature as u64).max(1).ilog2());
-        let extra_bits = spare.min(wanted).min(for_sums).max(least);
-        Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64, has_room })
+        let units = |bits: u32| temperature * (1u64 << bits) as f64;
+        let is_fine = |&bits: &u32| units(bits) >= f64::from(1 << FINE_TEMPERATURE_BITS);
+        let most = spare.min(for_sums);
+        let extra_bits = (wanted..most).find(is_fine).unwrap_or(most).max(least);
+        // Every message is rounded to a unit, even if no score has been.
+        let needed = TEMPERATURE_UNITS_MIN.max(UNITS_PER_FACTOR * (header.couplings.degree as f64 + 1.0));
+        if header.rounding.terms == 0 && units(extra_bits) < needed {
+            return Err(InputError::Invalid(format!(
+                "the graph's scores are too large for a temperature of {given}; give one of {:.1e} or more, or write \
+                 -inf in place of huge entries",
+                1.1 * given * needed / units(extra_bits)
+            )));
+        }
+        Ok(Scale { extra_bits, temperature: units(extra_bits), has_room })
     }
 }
 
@@ -182,7 +196,8 @@ impl Marginals {
 
     /// Whether some unit is fine enough for a temperature, and has room for the graph's sums.
     pub fn has_unit_for(graph: Arc<dyn Graph>, temperature: f64) -> bool {
-        Scale::new(temperature, with_room(graph, temperature).header()).is_ok_and(|scale| scale.has_room)
+        let is_ample = |scale: Scale| scale.has_room && scale.temperature >= f64::from(1 << FINE_TEMPERATURE_BITS);
+        Scale::new(temperature, with_room(graph, temperature).header()).is_ok_and(is_ample)
     }
 
     /// The fewest fraction bits at which the rounding of a graph with forbidden entries moves no belief.

@@ -72,12 +72,14 @@ def run_rasterize(parser: argparse.ArgumentParser, words: Sequence[str]) -> None
 
 def run_predict(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     """Run an ONNX network over an image, and store its probabilities"""
-    parser.add_argument("network", metavar="NETWORK.onnx", help="from float32 (1, bands, y, x) to (1, classes, y, x)")
+    parser.add_argument("network", metavar="NETWORK.onnx", help="from (1, bands, y, x) to (1, classes, y, x)")
     parser.add_argument("image", metavar="IMAGE")
     parser.add_argument("-o", "--output", required=True, metavar="OUT.zarr")
     parser.add_argument("--window", type=int, default=512, help="the side of a chunk [default: 512]")
     parser.add_argument("--halo", type=int, default=64, help="what the network sees beyond it [default: 64]")
     parser.add_argument("--scores", default="logits", help="what it returns: logits or probabilities [default: logits]")
+    parser.add_argument("--network-output", metavar="NAME", help="the output with the scores, if it has several")
+    parser.add_argument("--threads", type=int, help="the cores for the network [default: all that it may use]")
     parser.add_argument("--aoi", help="a vector file with the polygons to cover")
     parser.add_argument("--aoi-layer", help="the layer, if that file has several")
     parser.add_argument("--update", action="store_true", help="make only the windows whose image has changed")

@@ -15,7 +15,7 @@ import numpy as np
 
 from . import _native
 from ._chunks import Array, Window
-from ._errors import Failed
+from ._errors import BadInput, Failed
 from ._interest import Interest
 from ._networks import Batched, Network
 from ._outputs import Verdict, as_floats, judge_logits, to_chunk
@@ -110,12 +110,14 @@ class Maker:
         try:
             outputs = self.network.many(values) if isinstance(self.network, Batched) else [self.network(values[0])]
             floats = [as_floats(it, task.verdict is Verdict.SOUND) for it, task in zip(outputs, batch, strict=True)]
+        except BadInput:
+            raise
         except Exception as error:
             raise Failed(f"the network raised {type(error).__name__} on {batch[0].part}: {error}") from error
         made = zip(batch, floats, flags, digests, strict=True)
-        return {task.part: (*self.convert(task, *output, is_valid), digest) for task, output, is_valid, digest in made}
+        return {task.part: (*self.convert(task, output, is_valid), digest) for task, output, is_valid, digest in made}
 
-    def convert(self, task: Task, output: Any, are_integers: bool, is_valid: Array) -> tuple[Task, Any]:
+    def convert(self, task: Task, output: Any, is_valid: Array) -> tuple[Task, Any]:
         part, plan = task.part, self.store.plan
         side = plan.window + 2 * plan.halo
         if output.ndim != 3 or tuple(output.shape[1:]) != (side, side) or not 1 <= len(output) <= 256:
@@ -124,7 +126,7 @@ class Maker:
         output = output[:, plan.halo : plan.halo + part.height, plan.halo : plan.halo + part.width]
         if task.verdict is not Verdict.SOUND:
             pixels = output[:, is_valid]
-            task = replace(task, verdict=judge_logits(pixels, are_integers, part))
+            task = replace(task, verdict=judge_logits(pixels, part))
             if task.verdict is not Verdict.SOUND and pixels.any() and not task.is_stored:
                 return replace(task, is_put_off=True), None
         return task, to_chunk(output, plan.scores == "probabilities", is_valid, part, plan.window, self.spares)

@@ -16,8 +16,9 @@ from ._chunks import Window
 from ._errors import Error, Failed
 from ._interest import Interest
 from ._making import Input, Maker, Task, read_window
-from ._networks import Network, as_function, for_sending
+from ._networks import Head, Network, as_function, for_sending
 from ._predictions import Plan, Predictions
+from ._torch import torch_threads
 
 # How often Ray is asked for the size of its cluster, which may grow.
 RESIZE_SECONDS = 2.0
@@ -56,7 +57,7 @@ class Dealer:
     ) -> None:
         self.ray = importlib.import_module("ray")
         # A worker must outlive its tasks, even on a GPU, or each would load the network anew.
-        options = {"num_cpus": 1, "max_calls": 0} | options
+        options = {"max_calls": 0} | options
         self.remote = self.ray.remote(**options)(run_on_worker)
         sent, threads = self.ray.put(for_sending(network)), max(1, int(options["num_cpus"]))
         image = reader.name if is_named else None
@@ -116,7 +117,7 @@ def run_on_worker(setup: WorkerSetup, tasks: list[Task], sent: dict[Window, Inpu
     if setup.run not in loaded:
         loaded.clear()
         network, interest = importlib.import_module("ray").get([setup.network, setup.interest])
-        network = as_function(network, setup.threads)
+        network = as_function(network, Head(setup.plan.scores, setup.plan.network_output), setup.threads)
         reader = _native.Reader(setup.image) if setup.image else None
         if reader and reader.version != setup.plan.image_version:
             fix = "all must share it, and it must not change"
@@ -125,5 +126,6 @@ def run_on_worker(setup: WorkerSetup, tasks: list[Task], sent: dict[Window, Inpu
     network, store, reader, interest = loaded[setup.run]
     read = partial(read_window, setup.plan, reader, interest) if reader else sent.__getitem__
     began = time.perf_counter()
-    made = list(Maker(network, store, read, 1, "://" in f"{setup.output} {setup.image}").run(iter(tasks)))
+    with torch_threads(setup.threads):
+        made = list(Maker(network, store, read, 1, "://" in f"{setup.output} {setup.image}").run(iter(tasks)))
     return made, time.perf_counter() - began

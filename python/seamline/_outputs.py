@@ -38,19 +38,19 @@ def is_tensor(output: Any) -> bool:
     return "torch" in sys.modules and isinstance(output, sys.modules["torch"].Tensor)
 
 
-def as_floats(output: Any, may_stay: bool) -> tuple[Any, bool]:
-    """An array of float32, or a tensor on a GPU if it `may_stay` there; and whether its values were integers."""
+def as_floats(output: Any, may_stay: bool) -> Any:
+    """An array of float32, or a tensor on a GPU if it `may_stay` there."""
     if is_tensor(output):
         floats = output.detach().float()
         stays = may_stay and output.device.type != "cpu"
-        return floats if stays else floats.cpu().numpy(), not output.is_floating_point()
+        return floats if stays else floats.cpu().numpy()
     array = np.asanyarray(output)
-    return np.ma.filled(array.astype(np.float32, copy=False), np.nan), array.dtype.kind in "iub"
+    return np.ma.filled(array.astype(np.float32, copy=False), np.nan)
 
 
-def judge_logits(pixels: Array, are_integers: bool, part: Window) -> Verdict:
+def judge_logits(pixels: Array, part: Window) -> Verdict:
     """Refuses the output of a softmax, a sigmoid or an argmax, if one window is enough to tell."""
-    are_labels = len(pixels) == 1 and are_integers
+    are_labels = len(pixels) == 1 and (pixels == pixels.round()).all()
     add_up = len(pixels) > 1 and any((abs(pixels.sum(axis=0) / whole - 1) <= SUM_TOLERANCE).all() for whole in WHOLES)
     if (pixels < 0).any() or not (are_labels or add_up or (pixels <= 1).all()):
         return Verdict.SOUND

@@ -36,8 +36,6 @@ CHANGED_FILE = "changed"
 MIXED_FILE = "mixed"
 # The log of updates. Its last entry overrules the plan's version of the image.
 UPDATES_FOLDER = "updates"
-# A numbered log of the fingerprints of networks. The last one's has made or matched every stored window.
-NETWORKS_FOLDER = "networks"
 # Two processors may round a probability's byte differently, but by no more than this.
 ROUNDING = 2
 # The window on which a known network is checked is picked from among so many that are not blank.
@@ -64,11 +62,14 @@ class Plan:
     """The digest of the area of interest."""
     runs: list[list[int]] | None = None
     """The windows that it touches, by `Interest.runs`. The engine's reader expects just these."""
+    network_output: str | int | None = None
+    """Which of the network's outputs the caller has named."""
 
     def has_network_of(self, saved: dict[str, Any]) -> bool:
         names = {"version": self.version, "network_version": self.network_version}
         is_named = any(name is not None and saved.get(key) == name for key, name in names.items())
-        return is_named and is_of_a_group(saved) and saved["scores"] == self.scores
+        is_read_alike = (saved.get("scores"), saved.get("network_output")) == (self.scores, self.network_output)
+        return is_named and is_of_a_group(saved) and is_read_alike
 
 
 def is_of_a_group(saved: dict[str, Any]) -> bool:
@@ -79,10 +80,8 @@ def is_of_a_group(saved: dict[str, Any]) -> bool:
 class Predictions:
     """One run's view of a store. Its windows are numbered row by row."""
 
-    def __init__(self, name: str, plan: Plan, is_update: bool = False, fingerprint: str | None = None) -> None:
+    def __init__(self, name: str, plan: Plan, is_update: bool = False) -> None:
         self.folder, self.plan = _native.Folder(name), plan
-        self.fingerprint = fingerprint
-        """That of a network which only the caller's version names."""
         self.is_update = is_update
         """Whether the store may be of another version of the image."""
         self._entries = 0
@@ -96,7 +95,6 @@ class Predictions:
         self.saved = self._read_plan()
         if is_taken and not self.saved:
             raise BadInput(f"{self.name} holds something else already; {START_AFRESH}")
-        self._networks = self._last_entry(NETWORKS_FOLDER) if fingerprint and self.saved else 0
         self.is_group = not self.saved or is_of_a_group(self.saved)
         self.array = ChunkedArray(f"{self.name}/{VARIABLE}" if self.is_group else self.name, plan.window)
         self._lock, self._has_noted_change = threading.Lock(), False
@@ -119,7 +117,9 @@ class Predictions:
         except (json.JSONDecodeError, UnicodeError, TypeError):
             raise BadInput(f"{self.name} has a damaged {PLAN_FILE}; {START_AFRESH}") from None
         # What is not compared here shows in the windows.
-        unchecked = {"scores"} if is_of_a_group(saved) and not self.is_update else {"scores", "image_version"}
+        unchecked = {"scores", "network_output"}
+        if self.is_update or not is_of_a_group(saved):
+            unchecked.add("image_version")
         for key, value in asdict(self.plan).items():
             before = None if key in unchecked or not saved else saved.get(key, getattr(Plan, key, None))
             if before != value and None not in (before, value):
@@ -196,32 +196,13 @@ class Predictions:
 
     def vouches(self) -> bool:
         """Whether all chunks that have been found so far are known to be of this run's network."""
-        return self._is_named() and self._has_fingerprint()
-
-    def _is_named(self) -> bool:
         return self.plan.has_network_of(self.saved) and not self.folder.has(CHANGED_FILE)
-
-    def _has_fingerprint(self) -> bool:
-        if self.fingerprint is None:
-            return True
-        return self.folder.get(f"{NETWORKS_FOLDER}/{self._networks}") == self.fingerprint.encode()
-
-    def adopt_network(self) -> None:
-        """Records that this run's network has passed its checks. It comes before the windows that the run adds."""
-        if self.fingerprint is None or not self.saved or self._has_fingerprint():
-            return
-        self._networks += 1
-        self.folder.put(f"{NETWORKS_FOLDER}/{self._networks}", self.fingerprint.encode())
-        if not self._has_fingerprint():
-            self.folder.put(CHANGED_FILE, b"")
 
     def to_check(self, stored: Array) -> Array:
         """Those of some stored windows on which this run's network must be checked."""
         if self.vouches():
             return np.array([self.most_telling(stored)])
         advice = "a store that only one version= has written needs just one"
-        if self._is_named():
-            advice = "the version= is the same, but the network's code or data are not known to be"
         log.warning("all %d windows of %s are made again, and compared; %s", len(stored), self.name, advice)
         return stored
 
@@ -243,7 +224,6 @@ class Predictions:
             if not self.saved:
                 put_json(self.folder, PLAN_FILE, asdict(self.plan) | {"classes": classes, "variable": VARIABLE})
                 self.saved = self._read_plan()
-                self.adopt_network()
         return int(self.saved["classes"])
 
     def put(self, part: Window, chunk: _native.Chunk, is_stored: bool, is_check: bool) -> bytes | None:

@@ -367,8 +367,8 @@ def test_an_onnx_file_with_weights_beside_it_is_not_known_by_its_bytes(image, tm
     image, model, weights = image.copy(), tmp_path / "net.onnx", tmp_path / "net.onnx.data"
     image[:, 105:, 150:] = 0
     model.write_bytes(b"j\x19\n\x08location\x12\x0dnet.onnx.data")
-    monkeypatch.setattr("seamline._networks.onnx_session", lambda *_: int(weights.read_text()))
-    monkeypatch.setattr("seamline._networks.of_onnx", lambda bias: favouring_blanks(bias, "closure"))
+    monkeypatch.setattr("seamline._networks.open_session", lambda *_: int(weights.read_text()))
+    monkeypatch.setattr("seamline._networks.of_onnx", lambda bias, _: favouring_blanks(bias, "closure"))
     for _ in range(2):
         weights.write_text("0")
         seamline.predict(model, image, tmp_path / "out.zarr", **GRID)

@@ -239,7 +239,8 @@ def test_a_network_that_cannot_take_a_whole_batch_gets_smaller_ones(most, tmp_pa
         return [inputs["image"]]
 
     session = types.SimpleNamespace(run=run, get_providers=lambda: ["CUDAExecutionProvider"])
-    session.get_inputs = lambda: [types.SimpleNamespace(name="image")]
+    session.get_inputs = lambda: [types.SimpleNamespace(name="image", type="tensor(float)")]
+    session.get_outputs = lambda: [types.SimpleNamespace(name="logits")]
     stored = zarr.open(seamline.predict(session, LOGITS, tmp_path / "p.zarr", 16, 0))[:]
     assert abs(stored - 255 * rasters.softmax(LOGITS)).max() < 0.51
     assert max(sizes) == {1: 1, 3: 2, 8: 8}[most]

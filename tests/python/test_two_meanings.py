@@ -41,11 +41,3 @@ def test_coordinates_that_may_be_corners_or_centres_are_refused():
         seamline.label(shifted, scores="logits")
     fitting = shifted.rio.transform(recalc=True)
     assert seamline.label(shifted.rio.write_transform(fitting), scores="logits").geotransform == fitting.to_gdal()
-
-
-def test_predict_notices_another_network_under_the_same_version():
-    image = np.zeros((3, 16, 32), np.float32)
-    image[..., :16], image[0, :, 16:] = LOGITS[:3, :16, :16], 9
-    seamline.predict(np.copy, image, "p.zarr", 16, 0, version=1)
-    with pytest.raises(seamline.BadInput, match="another network"):
-        seamline.predict(lambda window: window * (window < 9), image, "p.zarr", 16, 0, version=1)

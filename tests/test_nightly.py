@@ -105,6 +105,12 @@ def test_worse_weights_are_not_kept(team):
     assert team.accuracy() > 0.95
 
 
+def test_a_held_out_scene_with_polygons_beside_its_raster_fails_the_night(team):
+    for raster in team.folder.glob("held*/*/annotations.tif"):
+        raster.with_suffix(".geojson").write_text("{}")
+    assert "both hold annotations" in team.run().stderr
+
+
 def test_weights_from_which_a_class_would_vanish_lose_the_comparison(team):
     for path in team.folder.glob("**/features.tif"):
         with rasterio.open(path) as raster:
@@ -131,12 +137,21 @@ def test_learning_starts_from_last_nights_weights(team):
 def test_better_weights_are_kept(team):
     shutil.rmtree(team.folder / "nights")
     team.annotate(ONE_CLASS_MISSING)
-    team.publish()
+    team.publish("--label-flags=--trust-input")
     assert team.accuracy() < 0.9
 
     team.annotate(CODES)
-    assert team.publish("--afresh")["kept"] == "learned"
+    report = team.publish("--afresh", "--label-flags=--trust-input")
+    assert report["kept"] == "learned" and "previous" in report["held_out"]
     assert team.accuracy() > 0.95
+
+
+def test_a_night_gets_past_weights_that_are_refused_for_a_class_which_has_since_been_annotated(team):
+    shutil.rmtree(team.folder / "nights")
+    team.annotate(ONE_CLASS_MISSING)
+    team.publish("--label-flags=--trust-input")
+    team.annotate(CODES)
+    assert "previous_do_not_fit" in team.publish() and team.accuracy() > 0.95
 
 
 def write_legend(team, codes, prefix="class"):

@@ -10,7 +10,6 @@ import pytest
 import rasterio
 
 import jobs
-import rasters
 from lands import land, run, write
 
 pytestmark = pytest.mark.usefixtures("in_a_new_folder")
@@ -22,15 +21,6 @@ def test_a_pin_on_a_class_of_probability_0_has_no_finite_score():
     command = jobs.command("label", scores, "--scores", "probabilities", "--pins", pins, "-o", "map.npy", "--json")
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 2 or json.loads(done.stdout.splitlines()[-1])["score"] is None
-
-
-@pytest.mark.known_bug("Q43")
-def test_a_class_does_not_vanish_from_logits_in_bytes():
-    truth, logits, _ = land(classes=4, lead=4)
-    scores = write("scenes/a/features.tif", np.uint8(100 + 10 * logits))
-    write("scenes/a/annotations.tif", np.where(truth < 3, truth, np.uint8(255)))
-    run("learn", "scenes", "--labels", 4, "--max-rounds", 3, "-o", "weights.json")
-    assert "would vanish" in rasters.refusal("label", scores, "--weights", "weights.json", "-o", "map.npy")
 
 
 @pytest.mark.known_bug("Z14")

@@ -76,16 +76,15 @@ def test_a_class_without_annotations_does_not_vanish_in_silence():
     options = ("--weights", "weights.json", "-o", "map.npy")
     assert "band 4 would vanish" in rasters.refusal("label", scores, *options)
     run("label", scores, *options, "--trust-input")
-    logits[3] -= 9
-    run("label", write("without.tif", rasters.softmax(logits)), *options)
 
 
-@pytest.mark.parametrize("form", ["logits", "log probabilities", "percent", "other features"])
+@pytest.mark.parametrize("form", ["logits", "log probabilities", "percent", "bytes", "unsure", "other features"])
 def test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form(form):
     truth, logits, _ = land(classes=4, lead=4)
     chances = rasters.softmax(logits)
     values = {"logits": logits, "log probabilities": np.log(chances), "percent": 100 * chances}
-    scores = write("scenes/a/features.tif", values.get(form, logits[[1, 2, 0, 3]]))
+    values |= {"bytes": np.uint8(100 + 10 * logits), "unsure": land(classes=4, lead=0.5)[1]}
+    scores = write("scenes/a/features.tif", values.get(form, logits[[1, 2, 0, 3, 0]]))
     write("scenes/a/annotations.tif", np.where(truth < 3, truth, np.uint8(255)))
     run("learn", "scenes", "--labels", 4, "-o", "weights.json")
     command = ("label", scores, "--weights", "weights.json", "-o", "map.npy")

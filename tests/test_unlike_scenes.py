@@ -2,13 +2,13 @@
 
 import json
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
 import rasterio
+import zarr
 
 import jobs
 from lands import land, run, write
@@ -68,10 +68,9 @@ def test_snow_that_is_ten_times_brighter_only_on_some_classes_is_not_either():
     assert run(*LEARN)["scenes"] == 2
 
 
-@pytest.mark.known_bug("L224")
-def test_ten_bits_and_twelve_are_refused():
+def test_a_scene_that_a_low_sun_makes_four_times_darker_is_not_in_other_units():
     write_scenes("features", lambda image: 4 * image, lambda image: 16 * image)
-    assert "different units" in refusal(*LEARN)
+    assert run(*LEARN)["scenes"] == 2
 
 
 @pytest.mark.parametrize("role", ["features", "guide"])
@@ -126,23 +125,22 @@ def test_weights_for_one_band_refuse_that_of_another_class():
     assert len({run("label", *model, *options)["digest"] for model in sound}) == 1
 
 
-@pytest.mark.parametrize("ending", ["geojson", "gpkg", "dbf"])
-def test_polygons_that_were_edited_after_their_raster_are_not_passed_over(ending):
+@pytest.mark.parametrize("seconds", [-3600, 0, 3600])
+@pytest.mark.parametrize("ending", ["geojson", "gpkg", "shp", "fgb"])
+def test_a_scene_with_both_polygons_and_a_raster_is_refused_whatever_their_times(ending, seconds):
     write_scenes("features", lambda image: image, lambda image: image)
     polygons, made = Path(f"scenes/1/annotations.{ending}"), Path("scenes/1/annotations.tif").stat().st_mtime
     polygons.write_text("{}")
-    for seconds in -3600, 5:
-        os.utime(polygons, (made + seconds,) * 2)
-        assert run(*LEARN, "--overwrite")["scenes"] == 2
-    os.utime(polygons, (made + 3600,) * 2)
-    assert f"annotations.{ending}" in refusal(*LEARN, "--overwrite")
-    assert run(*LEARN, "--overwrite", "--trust-input")["scenes"] == 2
+    os.utime(polygons, (made + seconds,) * 2)
+    message = refusal(*LEARN)
+    assert f"annotations.{ending}" in message and "annotations.tif" in message
+    polygons.rename(polygons.with_stem("drawn"))
+    assert run(*LEARN)["scenes"] == 2
 
 
-@pytest.mark.known_bug("L222")
-def test_edited_polygons_are_not_passed_over_in_a_copy_without_times():
+def test_polygons_beside_a_zarr_of_annotations_are_refused_too():
     write_scenes("features", lambda image: image, lambda image: image)
+    Path("scenes/1/annotations.tif").unlink()
+    zarr.save_array("scenes/1/annotations.zarr", land(1, side=64)[0])
     Path("scenes/1/annotations.geojson").write_text("{}")
-    os.utime("scenes/1/annotations.tif", (1e9, 1e9))
-    shutil.copytree(Path("scenes").rename("original"), "scenes", copy_function=shutil.copy)
-    assert "annotations.geojson" in refusal(*LEARN)
+    assert "annotations.zarr holds this scene's annotations too" in refusal(*LEARN)

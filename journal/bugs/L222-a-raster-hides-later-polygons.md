@@ -4,12 +4,12 @@ A tester of learning and the numbers left this as a lead, and its fixer repeated
 
 **Cause.** Polygons in a scene's folder were looked for only if it had no raster.
 
-**Fix.** Polygons that were written over a minute after the raster are refused. To refuse every such pair would break the advice to rasterize them there.
+**The first fix** refused polygons that were written over a minute after the raster. A folder that was copied without its times still passed, and so did annotations in a Zarr.
 
-**Not chosen.** A digest of the polygons in the raster would survive a copy, but no existing raster has one, nor any that GDAL makes. So a folder that was copied without its times still passes, and so do annotations in a Zarr.
+**Fix.** A scene with both is refused, and no time is read. We had kept such pairs working because of the advice to rasterize polygons in place, but the Python package's command reads polygons directly, so nobody needs both. The nightly script does the same for its held-out scenes. `--trust-input` still takes the raster.
 
-**Test.** `test_polygons_that_were_edited_after_their_raster_are_not_passed_over`.
+**Not chosen.** A digest of the polygons in the raster would survive a copy, but no existing raster has one, nor any that GDAL makes.
 
-**Cost.** Four more files are looked for in each scene's folder.
+**Test.** `test_a_scene_with_both_polygons_and_a_raster_is_refused_whatever_their_times`.
 
-**Still open.** No fix has been tried for a copy or a Zarr. `test_edited_polygons_are_not_passed_over_in_a_copy_without_times` is expected to fail.
+**Cost.** Eight more files are looked for in each scene's folder.

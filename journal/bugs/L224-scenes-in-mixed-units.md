@@ -14,4 +14,4 @@ A tester of learning and the numbers left this as a lead, and its fixer repeated
 
 **Class by class, later.** Reflectances out of 1,000 and out of 10,000 have the values of bare ground and of snow. But other units multiply every class in every band by one factor, and snow does not. Scenes that are next in brightness are now refused if two or more classes all grow by 10, or all by 16, in three or more bands.
 
-**Still open.** Other factors below 25 pass, such as the 4 between 10 bits and 12, which a low sun can give too. So do scenes whose samples share fewer than two classes, and those whose ground differs by over a tenth, as that of two seasons does. A wider rule would refuse the control for snow. `test_ten_bits_and_twelve_are_refused` is expected to fail.
+**What stays a limit.** Other factors below 25 pass, such as the 4 between 10 bits and 12. So do scenes whose samples share fewer than two classes, and those whose ground differs by over a tenth, as that of two seasons does. A low sun gives the very same bytes, and files seldom state their bits, so no rule can tell. To demand a statement of the units would burden every user with more than one scene. The manual's page of limits says so, and `test_a_scene_that_a_low_sun_makes_four_times_darker_is_not_in_other_units` keeps the sound case working.

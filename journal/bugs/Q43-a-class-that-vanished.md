@@ -16,4 +16,6 @@ Logits look like any other features, so for them there is only the report. Learn
 
 **Logits, at last.** Percent and logarithms of probabilities are told by their sums. For logits, the weights must follow the bands as before, and only those pixels count that are unlike any annotated one, by the gate's own measure. In the standardised image the spare band leads on annotated trees, so it passes. One with unannotated ground that leads in that band is refused, and cannot be told from logits. The nightly script takes a refusal by tonight's weights for a lost comparison, if last night's have labeled the same scenes. The tests are `test_a_class_without_annotations_does_not_vanish_from_scores_of_any_form` and `test_weights_from_which_a_class_would_vanish_lose_the_comparison`.
 
-**Still open.** Logits that were shifted above 0 are not refused, since in an image of three bands sand may lead in red and trees in green. Nor are logits whose missing class is much like annotated ground. `test_a_class_does_not_vanish_from_logits_in_bytes` is expected to fail.
+**Settled without looking at values.** Logits that were shifted above 0, or whose missing class is much like annotated ground, still passed, and each further rule had refused some sound image. The doubtful case can be told from the weights alone: no `--scores`, a class that is never predicted, and a band for each class. That is now always refused, and the user says which it is, by learning with `--scores` or by `--trust-input`. The sample and its three rules are gone.
+
+**Cost of that.** An image that has as many bands as the legend has classes, one of them never annotated, needs `--trust-input`.

@@ -21,7 +21,8 @@ def as_torch_module(network: Any) -> Any | None:
     """The module that a network is or holds, if it is PyTorch's."""
     if (torch := sys.modules.get("torch")) is None:
         return None
-    if isinstance(network, getattr(sys.modules.get("torch.export"), "ExportedProgram", ())):
+    exported: Any = getattr(sys.modules.get("torch.export"), "ExportedProgram", ())
+    if isinstance(network, exported):
         return network.module()
     return network if isinstance(network, torch.nn.Module) else None
 

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 zarr = pytest.importorskip("zarr", minversion="3")

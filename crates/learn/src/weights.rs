@@ -84,9 +84,9 @@ impl Weights {
         Digests::of(digest_of_form(&self.recipe), &self.vector())
     }
 
-    /// Whether each class is never predicted.
-    pub fn absent_classes(&self) -> Vec<bool> {
-        self.classes.iter().map(Linear::is_absent).collect()
+    /// The first class that is never predicted, if the features have a band for each class, as a network's scores do.
+    pub fn absent_class_with_a_band(&self) -> Option<usize> {
+        self.classes.iter().position(Linear::is_absent).filter(|_| self.recipe.bands.len() == self.classes.len())
     }
 
     /// The same model with its classes in another order. For each new class, `sources` says which old one it is. One

@@ -27,9 +27,8 @@ const ENDINGS: [&str; 8] = ["npy", "tif", "tiff", "vrt", "zarr", "png", "jpg", "
 /// Images that a scene cannot have.
 const OTHER_ENDINGS: [&str; 12] =
     ["jp2", "img", "webp", "bmp", "gif", "gtiff", "geotiff", "nc", "h5", "hdf", "sid", "ecw"];
-const POLYGONS: [&str; 3] = ["annotations.geojson", "annotations.gpkg", "annotations.shp"];
-/// Files that were written within so many nanoseconds of each other may just have been copied together.
-const COPYING_TIME: i64 = 60_000_000_000;
+/// The vector files that the Python package reads as a scene's annotations.
+const VECTOR_ENDINGS: [&str; 8] = ["geojson", "gpkg", "shp", "fgb", "json", "kml", "csv", "zip"];
 const LAYOUTS: &str = "give a folder of scenes, each a folder with features.tif and annotations.tif, \
                        or with features.npy [H,W,F] and annotations.npy [H,W]; or a folder with images/ and masks/";
 
@@ -474,18 +473,16 @@ impl Annotated {
             (None, None) => check_has_no_mask(folder).map(|()| None),
             (None, Some(_)) => Err(missing("features")),
             (Some(_), None) => {
-                for name in POLYGONS {
-                    if folder.join(name).open()?.is_some() {
-                        let fix =
-                            "make annotations.tif of them first, with `seamline rasterize` (see docs/polygons.md)";
-                        return Err(folder.join(name).invalid(format!("these are polygons; {fix}")));
-                    }
+                if let Some(polygons) = polygons_in(folder)? {
+                    let fix = "use the Python package's command, or make annotations.tif of them with its `seamline \
+                               rasterize`, and move them away (see docs/polygons.md)";
+                    return Err(polygons.invalid(format!("these are polygons; {fix}")));
                 }
                 Err(missing("annotations"))
             }
             (Some(features), Some(annotations)) => {
                 if !reading.is_trusted {
-                    check_no_later_polygons(folder, &annotations)?;
+                    check_has_no_polygons(folder, &annotations)?;
                 }
                 Annotated::new(folder, features, ImageFile::find(folder, "guide")?, annotations, reading).map(Some)
             }
@@ -493,21 +490,23 @@ impl Annotated {
     }
 }
 
-/// Refuses a scene whose polygons have been written since its annotations, which are read in their place.
-fn check_no_later_polygons(folder: &Place, annotations: &ImageFile) -> Result<(), InputError> {
-    // A Shapefile's classes lie in a file of their own.
-    for name in POLYGONS.into_iter().chain(["annotations.dbf"]) {
-        let Some(polygons) = folder.join(name).open()? else { continue };
-        let used = annotations.name();
-        let is_later = |file: seamline_store::Object| polygons.written() > file.written().saturating_add(COPYING_TIME);
-        if !used.contains(".zarr") && Place::parse(&used).map_err(InputError::Invalid)?.open()?.is_some_and(is_later) {
-            return Err(folder.join(name).invalid(format!(
-                "it is newer than {used}, which would be read in its place; make that again with `seamline rasterize`, \
-                 or if it is up to date, give --trust-input or move the polygons away"
-            )));
+fn polygons_in(folder: &Place) -> Result<Option<Place>, InputError> {
+    for place in VECTOR_ENDINGS.map(|ending| folder.join(&format!("annotations.{ending}"))) {
+        if place.open()?.is_some() {
+            return Ok(Some(place));
         }
     }
-    Ok(())
+    Ok(None)
+}
+
+/// Refuses a scene with polygons beside its raster of annotations, since nothing tells which of the two is up to date.
+fn check_has_no_polygons(folder: &Place, annotations: &ImageFile) -> Result<(), InputError> {
+    let Some(polygons) = polygons_in(folder)? else { return Ok(()) };
+    Err(polygons.invalid(format!(
+        "{} holds this scene's annotations too; move the one that does not count away. The Python package's command \
+         reads polygons as they are",
+        annotations.name()
+    )))
 }
 
 /// Refuses a scene that would be left out in favour of others. A folder that cannot be looked into is not known to be one.

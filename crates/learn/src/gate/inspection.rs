@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seamline_model::{Grid, Image, InputError, Isa, Patch, Pixels, Rect, Sampler, Scene, UNLABELED, math};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect, Sampler, Scene, UNLABELED};
 
 use super::Gate;
 use super::texture::{CELL, cells_of};
@@ -45,7 +45,7 @@ pub struct Familiarity {
 
 impl Gate {
     /// Tells whether the values of a pixel of this image are unlike any annotated pixel's.
-    pub fn foreign_values(&self, image: &Arc<dyn Image>, isa: Isa) -> impl Fn(&[f32]) -> bool {
+    fn foreign_values(&self, image: &Arc<dyn Image>, isa: Isa) -> impl Fn(&[f32]) -> bool {
         let textures = self.over(image, isa).textures;
         move |pixel| self.colours.novelty(&textures.project(pixel), isa) > 1.0
     }
@@ -113,33 +113,6 @@ impl Recipe {
         }
         Ok(())
     }
-
-    /// A class that `is_absent` from some weights, although an area of these features is a network's scores that often
-    /// favour it. `scored` is what those weights make of the image.
-    pub fn vanishing_class(
-        &self,
-        image: &dyn Image,
-        scored: &dyn Grid,
-        area: Rect,
-        is_absent: &[bool],
-        is_foreign: &dyn Fn(&[f32]) -> bool,
-    ) -> Result<Option<usize>, InputError> {
-        let labels = is_absent.len();
-        if self.bands.len() != labels || !is_absent.contains(&true) {
-            return Ok(None);
-        }
-        let (sample, mut wins) = (sample(image, area, false)?, vec![0; labels]);
-        let pixels = || sample.iter().flat_map(|it| &it.pixels).map(|(_, pixel)| pixel);
-        let are_distributions = pixels().all(|it| is_a_distribution(it));
-        let may_be_logits = pixels().flatten().filter(|&&value| value < 0.0).count() > pixels().count() / 10;
-        if !(are_distributions || (may_be_logits && follow_bands(scored, &sample, is_absent)?)) {
-            return Ok(None);
-        }
-        // A standardised image can look like logits. But there the spare band leads on ground that was annotated.
-        pixels().filter(|it| are_distributions || is_foreign(it)).for_each(|pixel| wins[best_band(pixel)] += 1);
-        let least = pixels().count() / 100;
-        Ok((0..labels).find(|&label| is_absent[label] && wins[label] > least))
-    }
 }
 
 /// Those of the features or the guide of a scene.
@@ -157,36 +130,6 @@ fn sizes_of(image: &dyn Image, scene: &dyn Scene) -> Result<units::Sizes, InputE
     by_class.remove(&UNLABELED);
     let by_class = by_class.iter().map(|(&class, pixels)| (class, sizes(pixels)));
     Ok(units::Sizes { overall, by_class: by_class.filter(|(_, sizes)| sizes.iter().any(Option::is_some)).collect() })
-}
-
-/// Whether some values are the probabilities of all classes, in any usual units or as logarithms.
-fn is_a_distribution(pixel: &[f32]) -> bool {
-    let is_one = |sum: f32| (sum - 1.0).abs() < 0.05;
-    let adds_up = |total: &f32| is_one(pixel.iter().sum::<f32>() / total);
-    match pixel.iter().all(|&value| value >= 0.0) {
-        true => [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0].iter().any(adds_up),
-        false => is_one(pixel.iter().map(|&it| math::exp_f32(it)).sum()),
-    }
-}
-
-fn best_band(pixel: &[f32]) -> usize {
-    (0..pixel.len()).max_by(|&a, &b| pixel[a].total_cmp(&pixel[b])).expect("a pixel has a band")
-}
-
-/// Whether weights treat the bands as their classes' logits: several classes win nearly wherever their own band leads.
-fn follow_bands(scored: &dyn Grid, sample: &[Sampled], is_absent: &[bool]) -> Result<bool, InputError> {
-    let (labels, mut patch) = (is_absent.len(), Patch::default());
-    let (mut leads, mut wins) = (0, vec![0; labels]);
-    for Sampled { window, pixels } in sample {
-        scored.read(*window, &mut patch)?;
-        for (at, band) in pixels.iter().map(|(at, pixel)| (at, best_band(pixel))).filter(|&(_, band)| !is_absent[band])
-        {
-            let scores = &patch.scores[at * labels..][..labels];
-            leads += 1;
-            wins[band] += usize::from(scores.iter().all(|&score| score <= scores[band]));
-        }
-    }
-    Ok(3 * wins.iter().sum::<usize>() > 2 * leads && wins.iter().filter(|&&wins| wins > leads / 20).count() > 1)
 }
 
 fn check_units(image: &dyn Image, area: Rect, bands: &[Band]) -> Result<(), InputError> {

@@ -27,6 +27,8 @@ A loaded Dataset whose store cannot be asked is refused if its names are sorted 
 A scene's order does not matter, since the weights record its names.
 
 ## Slices
+This rule and the next were later replaced by [a declaration](declaring-against-guessing.md).
+
 To refuse every transform that neither coordinates nor a stated shape confirm would close the kind. It would also refuse whole arrays with only a `proj:transform`, which the manual allows.
 So a slice is refused if its file, its lazy source or its memory is larger. A file also shows that a slice has been given a transform of its own, or is the first corner, and both now pass. So does a view's first corner.
 On the way we found a sibling in the engine: coordinates 0, 1, 2, ... beside a transform were ignored, but once sliced they put the map 24 m from the origin of its UTM zone. That is refused too.
@@ -41,7 +43,7 @@ We removed a condition: several bands no longer need to add up to be suspect. Lo
 
 ## What has no fix
 Each of these is the very same object as a sound input, in values, order, attributes and encodings. A rule gives both the same answer, so it misreads the one or refuses the other.
-`test_some_mistakes_are_the_very_same_as_a_sound_input_and_are_read_as_that` builds each pair.
+`test_some_mistakes_are_the_very_same_as_a_sound_input_and_are_treated_alike` builds each pair.
 
 | Mistake | Its sound twin |
 |---|---|
@@ -57,9 +59,9 @@ Some operations lose a part of an array's meaning. These are refused, and `trust
 | What you have | Do this |
 |---|---|
 | Scaled values that still have a `scale_factor` | Delete that attribute |
-| Areas of a nodata value, or logits far apart, whose attributes `to_dataarray` has dropped | Give the `Dataset` itself |
+| Areas of a nodata value, or whole logits, whose attributes `to_dataarray` has dropped | Give the `Dataset` itself |
 | A nodata value that was masked band by band, and then computed with | Open the file without masking |
-| A slice with a transform, but no coordinates | Give it coordinates, or use `window=` |
+| An array with a transform, but no coordinates | Give it coordinates, or state its `proj:shape` |
 | Variables computed from a Zarr store, in an order that it may have given them | Name them in `legend=`, or stack them with `xarray.concat` |
 | Variables straight from a Zarr store, or numbered ones out of order | The same |
 | An array that has lost its file's mask, or whose bands differ in scale | Give the file's path |

@@ -162,7 +162,8 @@ def test_every_entry_reaches_the_changelog():
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     ids = r"\b[A-Z]\d+\b"
-    listed = re.findall(ids, " ".join(re.findall(r"<!--(.*?)-->", (ROOT / "README.md").read_text())))
+    pages = (ROOT / "README.md").read_text() + (ROOT / "docs/limits.md").read_text()
+    listed = re.findall(ids, " ".join(re.findall(r"<!--(.*?)-->", pages)))
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
     rust = "".join(path.read_text() for path in (ROOT / "crates").rglob("*.rs"))
     marks = re.findall(r'mark\.known_bug\(((?:\s*"\w+",?)+)', tests)

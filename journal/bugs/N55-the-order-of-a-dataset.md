@@ -13,3 +13,5 @@
 **The tests.** `test_a_dataset_of_numbered_bands_gives_the_answer_of_its_file` and the next in `tests/python/test_arrays.py`.
 
 **The cost.** Such variables from a store must be stacked by the caller, or be named by a legend that is a dict or a local file.
+
+**Settled as a limit.** [Declaring against guessing](../declaring-against-guessing.md) has the decision.

@@ -11,3 +11,5 @@
 **Test.** `test_degrees_are_not_taken_for_pixels`.
 
 **Cost.** A layer in pixels that declares a CRS needs `--trust-input`.
+
+**Settled as a limit.** [Declaring against guessing](../declaring-against-guessing.md) has the decision.

@@ -27,3 +27,5 @@ The same function misnames a Zarr whose bands were numbered from 0 and then cut:
 **Renumbering, by equality.** If every band equals exactly one band of its file in the middle 64 x 64 pixels, and the file still has those names, the bands get their true numbers back. No name is ever taken away, so filtered bands keep theirs. The test is `tests/python/test_stale_band_names.py`. It costs that one read. And whoever mends a misnamed file by permuting the values under `copy(data=...)` now sees the names move too, since that array is identical to a renumbered one.
 
 **Still open.** A band that was joined from another file equals none of the first file's, and neither does a sound band that was edited in place. Renumbering also passes after arithmetic or saving, and if the middle is flat or has no data.
+
+**Settled.** Some bands of a file name classes only while they equal the file's, which mends both tests. A band that replaces one of a whole file stays a limit. [Declaring against guessing](../declaring-against-guessing.md) has the decision.

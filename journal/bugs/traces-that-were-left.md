@@ -14,3 +14,5 @@ A fixer who had not written the arguments checked them. For each mistake we buil
 **Cost.** A plain GeoJSON file that is drawn freehand in the first 90 rows and 360 columns of a bare array needs `trust_input`. So does such a stack whose logits are truly whole.
 
 The tests are in `tests/python/test_mistakes_without_a_trace.py`.
+
+**Settled.** Q4 and the dropped scale of Q5 are mended: such arrays must state their shape or their scale. The others stay limits. [Declaring against guessing](../declaring-against-guessing.md) has the decision.

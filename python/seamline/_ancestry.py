@@ -1,4 +1,4 @@
-"""What an xarray still knows of the arrays that it was cut or computed from.
+"""What an xarray still knows of the arrays that it was computed from.
 
 This looks into the wrappers of xarray and the graphs of Dask. Where those are of another kind, it finds nothing.
 """
@@ -12,16 +12,9 @@ import sys
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-import numpy as np
 
-from ._sources import its_file
-
-# So many rows and columns of a slice are compared with its file's first.
-CORNER_SIDE = 256
-
-
-def roots(value: Any) -> Iterator[tuple[tuple[int, ...], Any]]:
-    """The shape of each array that a lazy xarray reads, and that array if it is at hand."""
+def roots(value: Any) -> Iterator[Any]:
+    """Each array that a lazy xarray reads, or None for one that is not at hand."""
     data = value.variable._data
     graph = getattr(data, "dask", None)
     wrappers = [data] if graph is None and not value._in_memory else []
@@ -29,47 +22,11 @@ def roots(value: Any) -> Iterator[tuple[tuple[int, ...], Any]]:
         if str(name).startswith("original-"):
             wrappers += layer.values()
         elif not data.dask.dependencies[name]:
-            yield (layer.collection_annotations or {}).get("shape", ()), None
+            yield None
     for array in wrappers:
         while type(array).__module__.startswith("xarray") and hasattr(array, "array"):
             array = array.array
-        yield getattr(array, "shape", ()), array
-
-
-def is_cut(value: Any, axes: Sequence[int], transform: Sequence[float]) -> bool:
-    """Whether it shows that it was cut along one of these axes, which are -2 or -1, and may not begin where its whole does."""
-    with its_file(value) as file:
-        if file:
-            # `rio.isel_window` gives a slice a transform of its own.
-            is_kept = np.equal(transform, file.transform.to_gdal()).reshape(2, 3).all(axis=1)[::-1]
-            is_smaller = any(is_kept[axis] and value.shape[axis] != file.shape[axis] for axis in axes)
-            return is_smaller and not begins_like(file, value)
-    if value._in_memory:
-        return any(is_shifted_view(value.data, axis) for axis in axes)
-    shapes, own = [shape for shape, _ in roots(value) if len(shape) >= 2], sorted(value.shape[-2:])
-    sides = [value.shape[axis] for axis in axes]
-    is_whole = any(all(shape.count(side) >= sides.count(side) for side in sides) for shape in shapes)
-    return not is_whole and any(np.greater_equal(sorted(shape)[-2:], own).all() for shape in shapes)
-
-
-def begins_like(file: Any, value: Any) -> bool:
-    """Whether a slice's first pixels are those of its file, and vary enough to tell."""
-    corner = np.asarray(value[..., :CORNER_SIDE, :CORNER_SIDE])
-    band = corner.reshape(-1, *corner.shape[-2:])[0]
-    has_data = ~np.isnan(band)
-    stored = file.read(window=((0, band.shape[0]), (0, band.shape[1])), boundless=True)
-    return len(np.unique(band[has_data])) > 1 and bool((stored[:, has_data] == band[has_data]).all(axis=1).any())
-
-
-def is_shifted_view(view: Any, axis: int) -> bool:
-    whole = getattr(view, "base", None)
-    if not isinstance(whole, np.ndarray) or whole.ndim < 2:
-        return False
-    step, offset = view.strides[axis], view.ctypes.data - whole.ctypes.data
-    if step <= 0 or whole.size <= view.size:
-        return bool(step < 0)
-    lines = zip(whole.shape, whole.strides, strict=True)
-    return not any(stride == step and offset // step % side == 0 for side, stride in lines)
+        yield array
 
 
 def is_from_zarr(variable: Any) -> bool:
@@ -110,4 +67,4 @@ def stores_of(dataset: Any, bands: Sequence[Any]) -> list[tuple[tuple[Any, str],
 
 
 def zarr_arrays(value: Any) -> list[Any]:
-    return [array.get_array() for _, array in roots(value) if type(array).__name__ == "ZarrArrayWrapper"]
+    return [array.get_array() for array in roots(value) if type(array).__name__ == "ZarrArrayWrapper"]

@@ -8,11 +8,10 @@ from typing import Any
 
 import numpy as np
 
-from ._ancestry import is_cut
 from ._chunks import Array
 from ._errors import BadInput
-from ._metadata import Coding, Metadata, by_their_numbers, own_metadata
-from ._sources import may_be_scaled
+from ._metadata import Coding, Metadata, own_metadata
+from ._sources import its_file, may_be_scaled
 
 # The rows and the columns that are looked at.
 SAMPLE_SIDE = 64
@@ -23,8 +22,6 @@ USUAL_NODATA = (-999, -9999, -99999, -32767, -32768)
 HUGE = 1e20
 # Probabilities that were rounded to bytes still add up to this part of the whole.
 ROUNDED_SUM = 0.95
-# In no network's logits does the best class lead by so many nats in most pixels.
-LEAD_MAX = 32
 
 
 @dataclass(frozen=True)
@@ -59,10 +56,13 @@ class Look:
         self.check_is_not_overmasked(sample.reshape(len(sample), -1))
         if coding.nodata is None and coding.valid_range is None and may_be_stacked(value):
             self.check_has_its_nodata(sample)
-        if self.scores == "logits" and not coding.is_scaled and may_be_stacked(value):
-            self.check_has_its_scale(
-                sample.reshape(len(sample), -1).astype(float), 0 if is_stacked(value) else LEAD_MAX
-            )
+        if (
+            self.scores == "logits"
+            and not coding.is_scaled
+            and may_be_stacked(value)
+            and "scale_factor" not in value.attrs
+        ):
+            self.check_has_its_scale(sample.reshape(len(sample), -1).astype(float))
 
     def check_is_unscaled(self, value: Any, values: Array, coding: Coding) -> None:
         """Decoding moves an xarray's scale from its `attrs` to its `encoding`. Arithmetic leaves it where it is."""
@@ -111,30 +111,36 @@ class Look:
             fault = f"has an area of {found} in every band, but no nodata value, which to_dataarray drops"
             raise self.refusal(fault, f"give the Dataset itself, or state it with .assign_attrs(nodata={found})")
 
-    def check_has_its_scale(self, pixels: Array, lead_max: float) -> None:
+    def check_has_its_scale(self, pixels: Array) -> None:
         """`to_dataarray` drops a scale too. A hard map, whose lead is the same everywhere, is as good at any scale."""
         pixels = np.sort(pixels[:, np.isfinite(pixels).all(axis=0)], axis=0)
         leads = (pixels[-1] - pixels[-2])[pixels[-1] > pixels[0]]
-        if (np.trunc(pixels) == pixels).all() and len(np.unique(leads)) > 2 and np.median(leads) > lead_max:
-            fault = f"has whole logits that lie {np.median(leads):.0f} apart, but no scale, which to_dataarray drops"
-            raise self.refusal(fault, "give the Dataset itself, or state it with .assign_attrs(scale_factor=...)")
+        if (np.trunc(pixels) == pixels).all() and len(np.unique(leads)) > 2:
+            fault = "has whole logits but no scale, which to_dataarray drops"
+            fix = "give the Dataset itself, or state the scale, even if it is 1, with .assign_attrs(scale_factor=...)"
+            raise self.refusal(fault, fix)
 
     def check_is_no_slice(self, value: Any, about: Metadata) -> None:
         """Slicing keeps an xarray's transform. The engine checks that against its coordinates, or against a stated shape."""
         axes = [axis for axis in (-2, -1) if value.dims[axis] not in value.coords and "xc" not in value.coords]
         has_shape = any(key.endswith(":shape") for key in about.attributes | about.group_attributes)
         transform = axes and value.size and not (self.is_trusted or has_shape) and about.georeference()[1]
-        if transform and is_cut(value, axes, transform):
-            fault = "is a slice without coordinates, so its transform may be that of the whole array"
-            raise self.refusal(fault, "give it coordinates, or give the whole array and window=")
+        if transform and not is_placed_by_its_file(value, axes, transform):
+            fault = "may be a slice without coordinates, whose transform is that of the whole array"
+            shape = f'.assign_attrs({{"proj:shape": {list(value.shape[-2:])}}})'
+            raise self.refusal(fault, f"give it coordinates, or state that the transform is its own with {shape}")
+
+
+def is_placed_by_its_file(value: Any, axes: list[int], transform: list[float]) -> bool:
+    """Whether, along each of these axes, it is as long as the file that it was read from or has a transform of its own."""
+    with its_file(value) as file:
+        if file is None:
+            return False
+        is_moved = np.not_equal(transform, file.transform.to_gdal()).reshape(2, 3).any(axis=1)[::-1]
+        return all(is_moved[axis] or value.shape[axis] == file.shape[axis] for axis in axes)
 
 
 def may_be_stacked(value: Any) -> bool:
     """Whether it is like what `to_dataarray` gives, which has the variables' names as a coordinate."""
     is_named = hasattr(value, "coords") and value.ndim == 3 and value[value.dims[0]].dtype.kind in "OUT"
     return is_named and not value.encoding
-
-
-def is_stacked(value: Any) -> bool:
-    """Whether such an array shows that it is one: by the default name of that dimension, or by GDAL's names for variables."""
-    return value.dims[0] == "variable" or by_their_numbers(value[value.dims[0]].values.tolist()) is not None

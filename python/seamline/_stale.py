@@ -47,14 +47,16 @@ def has_its_files_values(value: Any) -> bool:
 
 
 def with_its_files_numbers(value: Any, names: list[str]) -> Any:
-    """If each band has exactly the values of one band of the file with these names, it gets that one's number back."""
+    """If each band has exactly the values of one band of the file with these names, the array with those bands' numbers.
+    Otherwise None.
+    """
     try:
         found = beside_its_file(value)
     except OSError:
         # An array in memory does not need its file any more, and any other fails when it is read.
-        return value
+        return None
     if found is None or found[2] != names:
-        return value
+        return None
     shown, stored, _ = found
     has_data = np.isfinite(shown).all(0) & np.isfinite(stored).all(0)
     shown, stored = shown[:, has_data], stored[:, has_data]
@@ -67,7 +69,7 @@ def with_its_files_numbers(value: Any, names: list[str]) -> Any:
         or any(len(it) != 1 for it in numbers)
         or len(np.unique(numbers)) < len(numbers)
     ):
-        return value
+        return None
     return value.assign_coords(band=np.concatenate(numbers))
 
 
@@ -83,7 +85,15 @@ def without_stale_names(value: Any) -> Any:
     if len(names) == 1 and value["band"].size == 1 and not {"source", "dtype"} & value.encoding.keys():
         # It may be `1 - p`. Without its number the name gives no class its own, but a legend must still agree with it.
         return value.drop_vars("band")
-    return with_its_files_numbers(value, names) if len(names) > 1 else value
+    if len(names) == 1:
+        return value
+    if (confirmed := with_its_files_numbers(value, names)) is not None:
+        return confirmed
+    numbers = np.atleast_1d(value["band"].values).tolist()
+    if len(set(numbers)) == len(numbers) < len(names) and set(numbers) <= set(range(1, len(names) + 1)):
+        # Some bands of a file look like any that were renumbered or joined. Only a legend must agree with their names.
+        return value.drop_vars("band").assign_attrs(long_name=[names[number - 1] for number in numbers])
+    return value
 
 
 def check_computes_with_its_mask(value: Any, look: Look) -> None:
@@ -92,7 +102,7 @@ def check_computes_with_its_mask(value: Any, look: Look) -> None:
     """
     if look.is_trusted or value.encoding or not hasattr(value, "coords") or value.chunks is None:
         return
-    arrays, steps = [array for _, array in roots(value)], getattr(getattr(value.data, "dask", None), "layers", ())
+    arrays, steps = list(roots(value)), getattr(getattr(value.data, "dask", None), "layers", ())
     if len(arrays) != 1 or any(str(step).startswith("where") for step in steps):
         return
     array = arrays[0]

@@ -53,6 +53,10 @@ def placed(values, transform=rasters.TRANSFORM):
     return xarray.DataArray(values, dims=("band", "y", "x"), name="scores", attrs=stated)
 
 
+def with_its_shape(array):
+    return array.assign_attrs({"proj:shape": [array.sizes["y"], array.sizes["x"]]})
+
+
 def are_indistinguishable(one, other):
     """In values, order, attributes and encodings."""
     views = [it.to_dict(data="list", encoding=True) for it in (one, other)]
@@ -74,7 +78,9 @@ def test_a_slice_without_coordinates_is_not_placed_at_the_corner_of_the_whole(so
             seamline.label(part, **READ)
         assert seamline.label(part, trust_input=True, **READ).geotransform == rasters.TRANSFORM.to_gdal()
     for uncut in (whole, whole[1:], whole.transpose("x", "band", "y"), whole.chunk().pad(x=2)[..., 2:-2]):
-        assert seamline.label(uncut, **READ).geotransform == rasters.TRANSFORM.to_gdal()
+        assert seamline.label(with_its_shape(uncut), **READ).geotransform == rasters.TRANSFORM.to_gdal()
+    if source in ("tiff", "loaded tiff"):
+        assert seamline.label(whole[1:], **READ).geotransform == rasters.TRANSFORM.to_gdal()
 
 
 def test_a_slice_whose_transform_is_right_needs_no_coordinates(held, tmp_path):
@@ -82,7 +88,7 @@ def test_a_slice_whose_transform_is_right_needs_no_coordinates(held, tmp_path):
     moved = rasters.TRANSFORM @ rasterio.Affine.translation(24, 16)
     assert seamline.label(held(whole)[:, 16:, 24:].rio.write_transform(moved), **READ).geotransform == moved.to_gdal()
     for corner in (held(whole)[:, :16, :24], placed(LOGITS)[1:, :16, :24]):
-        assert seamline.label(corner, **READ).geotransform == rasters.TRANSFORM.to_gdal()
+        assert seamline.label(with_its_shape(corner), **READ).geotransform == rasters.TRANSFORM.to_gdal()
 
 
 COMPUTED = {
@@ -153,19 +159,25 @@ def test_the_scale_of_logits_that_to_dataarray_drops_is_missed(held, kind):
         seamline.label(stack, **options)
     assert len({seamline.label(it, **options).digest for it in (dataset, stack.assign_attrs(scale_factor=0.01))}) == 1
     for sound in (np.rint(8 * LOGITS), 100 * (LOGITS == LOGITS.max(0))):
-        found = seamline.label(held(dataset_of(kind(sound)).to_dataarray("band")), **options)
+        stack = held(dataset_of(kind(sound)).to_dataarray("band"))
+        found = seamline.label(stack if len(np.unique(sound)) == 2 else stack.assign_attrs(scale_factor=1), **options)
         assert found.digest == seamline.label(kind(sound), **options).digest
 
 
-def test_some_mistakes_are_the_very_same_as_a_sound_input_and_are_read_as_that(tmp_path):
-    """No rule can tell these pairs apart."""
+def test_some_mistakes_are_the_very_same_as_a_sound_input_and_are_treated_alike(tmp_path):
+    """No rule can tell these pairs apart, so the rare ones must state what they are."""
     copied, chip = placed(LOGITS)[:, 16:].copy(), placed(LOGITS[:, 16:].copy())
     assert are_indistinguishable(copied, chip) and copied.data.base is None
-    assert seamline.label(chip, **READ).geotransform == rasters.TRANSFORM.to_gdal()
+    with pytest.raises(seamline.BadInput, match="proj:shape"):
+        seamline.label(chip, **READ)
+    assert seamline.label(with_its_shape(chip), **READ).geotransform == rasters.TRANSFORM.to_gdal()
 
     whole = np.int16(4 * LOGITS)
     unscaled, meant = (dataset_of(whole, **stated).to_dataarray("band") for stated in ({"scale_factor": 0.25}, {}))
     assert are_indistinguishable(unscaled, meant)
+    with pytest.raises(seamline.BadInput, match="scale_factor"):
+        seamline.label(meant, scores="logits")
+    meant = meant.assign_attrs(scale_factor=1)
     assert seamline.label(meant, scores="logits").digest == seamline.label(whole, scores="logits").digest
 
     dataset_of(LOGITS).to_zarr(tmp_path / "a.zarr", consolidated=False)
@@ -194,7 +206,7 @@ def test_the_nodata_value_that_to_dataarray_drops_is_missed(held, kind, nodata, 
             call()
     for advised in (
         dataset,
-        stack.assign_attrs(nodata=nodata),
+        stack.assign_attrs(nodata=nodata, scale_factor=1),
         xarray.concat([dataset[name] for name in NAMES], "band"),
     ):
         assert (seamline.label(advised, **READ).labels == 255).sum() == 400

@@ -49,14 +49,14 @@ def test_only_even_coordinates_give_a_transform(coords, is_even, tmp_path):
 def test_the_coordinates_of_one_axis_mend_a_stale_transform(tmp_path):
     """N62."""
     array = array_of(y=LATITUDES, x=LONGITUDES).rio.write_crs(4326).rio.write_transform().drop_vars("x")
-    assert assert_like_its_file(array[:, 50:], tmp_path).geotransform[3] < 48
+    assert assert_like_its_file(array[:, 50:].assign_attrs({"proj:shape": [150, 30]}), tmp_path).geotransform[3] < 48
 
 
 @pytest.mark.parametrize("holder", ["array", "variable", "dataset"])
 @pytest.mark.parametrize("attrs", [{"crs": "EPSG:4326"}, {"proj:code": "EPSG:4326"}, {"crs_wkt": WKT}, {"proj:epsg": 4326}, {"_CRS": {"wkt": WKT}}], ids=lambda it: next(iter(it)))
 def test_a_georeference_among_the_attributes_counts(attrs, holder, tmp_path):
     """N63."""
-    attrs = attrs | {"proj:transform": [0.5, 0, 10, 0, -0.25, 50]}
+    attrs = attrs | {"proj:transform": [0.5, 0, 10, 0, -0.25, 50], "proj:shape": [200, 30]}
     value = {"array": array_of(attrs), "variable": array_of(attrs).to_dataset(), "dataset": array_of().to_dataset().assign_attrs(attrs)}[holder]
     expected = assert_like_its_file(value, tmp_path)
     assert expected.crs and expected.geotransform == (10, 0.5, 0, 50, 0, -0.25)

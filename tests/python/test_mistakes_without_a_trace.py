@@ -37,7 +37,6 @@ def test_a_computed_dataset_keeps_the_order_in_which_it_was_stored():
         assert (seamline.label(computed, **HOW).labels == seamline.label(written, **HOW).labels).all()
 
 
-@pytest.mark.known_bug("Q4")
 def test_a_copied_slice_without_coordinates_lies_in_its_own_place():
     whole = xarray.DataArray(LOGITS, dims=["band", "y", "x"]).rio.write_transform(rasters.TRANSFORM)
     with unless_refused:
@@ -101,7 +100,6 @@ def names_in_the_map_of(scores, **options):
     return [it["name"] for it in seamline.areas("map.tif")["classes"] if it["pixels"]]
 
 
-@pytest.mark.known_bug("Z13")
 @pytest.mark.parametrize("prepare", [lambda it: it, lambda it: it.load(), lambda it: it.chunk()[:, 5:, ::-1]])
 def test_bands_that_were_renumbered_or_joined_do_not_keep_the_names_of_others(prepare):
     first = prepare(named("a.tif", LOGITS, "water", "trees", "town"))
@@ -112,14 +110,25 @@ def test_bands_that_were_renumbered_or_joined_do_not_keep_the_names_of_others(pr
     assert names_in_the_map_of(first.copy(data=np.log(rasters.softmax(first.values)))) == ["water", "trees", "town"]
 
 
-@pytest.mark.known_bug("Z13")
 def test_nor_do_they_after_arithmetic():
     renumbered = named("a.tif", LOGITS, "water", "trees", "town").assign_coords(band=[0, 1, 2])[1:]
     with xarray.set_options(keep_attrs=True), unless_refused:
         assert "water" not in names_in_the_map_of(renumbered / 2)
 
 
-@pytest.mark.known_bug("Q5")
+def test_a_legend_must_still_agree_with_some_bands_of_a_file_after_arithmetic():
+    halved = named("a.tif", LOGITS, "water", "trees", "town")[1:].copy(data=LOGITS[1:] / 2)
+    assert names_in_the_map_of(halved, legend={"classes": [{"name": "trees"}, {"name": "town"}]}) == ["trees", "town"]
+    with pytest.raises(seamline.BadInput, match="legend"):
+        names_in_the_map_of(halved, legend={"classes": [{"name": "town"}, {"name": "trees"}]})
+
+
+@pytest.mark.known_bug("Z13", fails_with="town")
+def test_a_band_that_replaces_one_of_a_file_does_not_take_its_name():
+    first, second = named("a.tif", LOGITS, "water", "trees", "town"), named("b.tif", -LOGITS, "sand", "rock", "ice")
+    assert "town" not in names_in_the_map_of(xarray.concat([first[:2], second[2:]], "band"))
+
+
 def test_a_stack_of_named_classes_keeps_their_scale():
     pairs = zip("abc", LOGITS, strict=True)
     bands = xarray.Dataset({name: (("y", "x"), np.int16(4 * it), {"scale_factor": 0.25}) for name, it in pairs})

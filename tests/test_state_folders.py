@@ -17,7 +17,8 @@ def test_a_refused_job_leaves_the_folder_to_the_next(tmp_path):
     assert jobs.run(*command, "--tile", 1024).returncode == 3
     assert not (tmp_path / "state/job.json").exists()
     # As if the command had been killed before it could take the file away.
-    (tmp_path / "state/job.json").write_text("{}")
+    jobs.succeed("label", "mosaic:16x16", "--state", tmp_path / "other", "-o", tmp_path / "other.npy")
+    (tmp_path / "other/job.json").rename(tmp_path / "state/job.json")
     jobs.succeed(*command, "--tile", 64)
 
 

@@ -83,6 +83,7 @@ impl Client {
         let claim = || replace_file(&path, &text).map(|()| text.clone());
         let saved = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => claim(),
+            Ok(other) if !is_spec(&other) => Err(io::Error::other(format!("`{JOB_FILE}` in it is not Seamline's"))),
             // The job that it describes was never admitted.
             Ok(other) if other != text && self.held_job()?.is_none() => claim(),
             saved => saved,
@@ -131,6 +132,12 @@ fn check_reads(log: &Path) -> Result<(), Error> {
         InputError::Changed(why) => Error::Invalid(why),
         other => other.into(),
     })
+}
+
+/// Whether some release has written this as a job's spec.
+fn is_spec(text: &[u8]) -> bool {
+    let spec: Value = serde_json::from_slice(text).unwrap_or_default();
+    spec["engine"].is_string() && spec["source"].is_object() && spec["task"].is_object()
 }
 
 /// Whether this engine's description of a model says all that another engine's did. They may budget memory differently,

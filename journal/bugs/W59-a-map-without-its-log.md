@@ -6,6 +6,16 @@
 
 **The cause.** The log in that folder says for whom a map was published. Without it the map looks like a copy, which any user may read.
 
-**Open.** No fix was tried.
+**The options.**
 
-**The test,** which is expected to fail: `test_a_map_stays_private_without_its_log`.
+| Option | Why not |
+|---|---|
+| Write the owner into the map | A `.tif` has the same bytes wherever its job ran, and a `.npy` has no place for it |
+| Refuse every map without a log | Every copy and every moved map would have to be uploaded, even by its owner |
+| Keep each published name among the users' rows | Those are one value in etcd, and would grow without end |
+
+**The fix.** A job's description has the hashed names of its outputs already. Where the log knows nothing of a file, the last job that has published under that name now counts as its author.
+
+**What is left.** Once the job is forgotten and the log is removed, both records have been deleted on purpose, and the map is a file like any other. A file that somebody else puts under that name stays private to that job too, so the program uploads it.
+
+**The test** is `test_a_map_stays_private_without_its_log`.

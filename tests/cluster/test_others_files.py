@@ -198,13 +198,13 @@ def test_an_earlier_version_stays_private_however_many_shared_ones_follow(cluste
     assert check("bob", *folder.glob(first))[0] == 200
 
 
-@pytest.mark.parametrize(
-    "has_log", [pytest.param(True, id="control"), pytest.param(False, marks=pytest.mark.known_bug("W59"))]
-)
-def test_a_map_stays_private_without_its_log(cluster, root, tmp_path, has_log):
+@pytest.mark.parametrize(("has_log", "ending"), [(True, "tif"), (False, "tif"), (False, "vrt"), (False, "zarr")])
+def test_a_map_stays_private_without_its_log(cluster, root, tmp_path, has_log, ending):
     (folder := root / tmp_path.name).mkdir()
-    publish_for_ada(cluster, out := folder / "map.tif")
+    publish_for_ada(cluster, out := folder / f"map.{ending}")
     if not has_log:
         shutil.rmtree(folder / ".seamline")
     status, text = post(cluster, "bob", "jobs", {"key": tmp_path.name, "model": str(out), "reading": AS_SCORES})
     assert status != 200 and "not shared with you" in text
+    own = post(cluster, "ada", "check", {"key": tmp_path.name, "model": str(out), "reading": AS_SCORES})[1]
+    assert "not shared with you" not in own

@@ -2,13 +2,14 @@
 //!
 //! Whatever the service tells of a job begins with that job's status, or with [`Service::check_visible`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_job::Author;
-use seamline_protocol::{JobId, JobStatus, Sharing, SharingChange};
+use seamline_protocol::{JobId, JobStatus, Node, Sharing, SharingChange};
 
 use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
 use crate::service::Service;
+use crate::storage::Reservation;
 use crate::submission::Reader;
 use crate::trust::check_user_name;
 
@@ -46,9 +47,17 @@ impl Service {
     }
 
     /// The user, unless they may read every output.
-    pub fn reader(&self) -> Option<Reader> {
-        let registry = self.registry.as_ref().filter(|_| !self.sees_all_jobs)?;
-        Some(Reader { unlogged: registry.unlogged_outputs(&self.user.name) })
+    pub async fn reader(&self) -> Result<Option<Reader>, Error> {
+        let Some(registry) = self.registry.as_ref().filter(|_| !self.sees_all_jobs) else { return Ok(None) };
+        let jobs = self.driver.look(Node::published_jobs).await;
+        let mut published = BTreeMap::new();
+        for (job, user, description) in jobs.ok_or_else(|| Error::Unavailable("this node is stopping".into()))? {
+            for name in Reservation::in_description(&description).real_names {
+                published.insert(name, Author { user: Some(user.clone()), job: Some(job.to_string()) });
+            }
+        }
+        published.retain(|_, author| author.user.as_ref() != Some(&self.user.name));
+        Ok(Some(Reader { unlogged: registry.unlogged_outputs(&self.user.name), published }))
     }
 
     /// A map that the cluster has published for a user is as private as the job that made it.

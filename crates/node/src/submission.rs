@@ -9,7 +9,7 @@ use seamline_io::pulse;
 use seamline_job::{Authors, Blobs, FileSurvey, Source, Spec};
 use seamline_model::InputError;
 use seamline_protocol::{BlobId, Claim, Outline, Submission, Voids};
-use seamline_publish::Authorship;
+use seamline_publish::{Author, Authorship};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -39,12 +39,18 @@ struct StoredDescription {
 pub(crate) struct Reader {
     /// What the cluster has published before there were logs, by the hashes of the names.
     pub unlogged: BTreeMap<u64, Ownership>,
+    /// By the same hashes, the last job that has published under each name, if it is another user's. It counts where the
+    /// log knows nothing of a file, as when somebody has removed the log.
+    #[serde(default)]
+    pub published: BTreeMap<u64, Author>,
 }
 
 impl Reader {
     fn authorship(self) -> Authorship {
         Authorship::new(move |output, is_in_place| {
-            self.unlogged.get(&hashed_name(output)).map_or(Ok(None), |known| known.rival(output, is_in_place))
+            let name = hashed_name(output);
+            let rival = self.unlogged.get(&name).map_or(Ok(None), |known| known.rival(output, is_in_place))?;
+            Ok(rival.or_else(|| self.published.get(&name).cloned()))
         })
     }
 }

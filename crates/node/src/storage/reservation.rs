@@ -56,7 +56,11 @@ pub(crate) struct Reservation {
 
 impl Reservation {
     pub fn of(job: &JobStatus) -> Reservation {
-        serde_json::from_slice(&job.description).unwrap_or_default()
+        Reservation::in_description(&job.description)
+    }
+
+    pub fn in_description(description: &[u8]) -> Reservation {
+        serde_json::from_slice(description).unwrap_or_default()
     }
 
     pub fn note_in(&self, submission: &mut Submission) {

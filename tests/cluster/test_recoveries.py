@@ -1,6 +1,7 @@
 """A recovery leaves nobody out for good. What either side has confirmed is kept when they meet."""
 import base64
 import functools
+import json
 import shutil
 import time
 
@@ -40,6 +41,45 @@ def test_a_recovery_on_a_node_that_is_cut_off_loses_nothing_that_the_quorum_conf
     all_serve(cluster, job, later)
     assert len(identities(cluster)) == 1 and cluster.fetch(job).tobytes() == labels.tobytes()
     rig.until(lambda: all(session(cluster, name, token) == 401 for name in cluster.pids), "the revocation to hold everywhere")
+
+
+def test_a_node_that_has_met_the_other_side_denies_none_of_its_jobs(relayed):
+    cluster = relayed("abcde")
+    forgotten = finish(cluster, "n1", "forgotten")
+    all_serve(cluster, forgotten)
+    rig.until(lambda: cluster.has_written("n5", b"forgotten"), "n5's copy")
+    cluster.partition("n5")
+    rig.until(lambda: call(cluster, "n1", "DELETE", f"jobs/{forgotten}")[0] in (200, 404), "the forgetting")
+    job = finish(cluster, "n1", "precious")
+    cluster.recover(at="n5")
+    all_serve(cluster, forgotten, names=["n5"])
+    cluster.heal()
+    rig.until(lambda: "has come from another side" in cluster.log_of("n5"), "the sides to meet")
+
+    def has_merged():
+        kept, gone = (call(cluster, "n5", "GET", f"jobs/{asked}")[0] for asked in (job, forgotten))
+        assert kept != 404 and gone != 200
+        assert confirmed_jobs(cluster, "n5") in (None, {job})
+        return (kept, gone) == (200, 404)
+
+    rig.until(has_merged, "the import")
+
+
+def test_a_recovery_beside_a_quorum_reports_its_own_jobs_and_suspension(relayed):
+    """The operator reaches both sides, and the other has an earlier recovery to tell of."""
+    cluster = relayed("abcde")
+    lose_etcd(cluster)
+    cluster.recover()
+    cluster.voters()
+    users.add(cluster, "ada")
+    rig.until(lambda: cluster.has_written("n5", b'"ada"'), "n5's copy")
+    all_serve(cluster)
+    survivor = f"https://{address(cluster, 'n5')}"
+    cluster.partition("n5")
+    finish(cluster, "n1", "only on the other side")
+    operator = "--token-file", cluster.credentials / "operator.token"
+    outcome = json.loads(rig.succeed("cluster", "recover", survivor, *operator, "--json"))
+    assert (outcome["suspended_users"], outcome["kept"]) == (["ada"], [])
 
 
 def test_two_recoveries_at_once_leave_one_cluster(up):

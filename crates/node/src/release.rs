@@ -36,5 +36,8 @@ fn other_in(headers: &HeaderMap) -> Option<&str> {
 /// Says which age all jobs of a list have. A node up to 0.4.0 ignores the filter, lists every job, and lacks this header.
 pub(crate) const AGE_HEADER: &str = "seamline-older-than";
 
+/// On a request for the outcome of a recovery: the identity that this recovery has made.
+pub(crate) const RECOVERY_HEADER: &str = "seamline-recovery";
+
 /// On a request for an estimate: the job is about to be uploaded, so the request waits with submissions and not with dry runs.
 pub(crate) const SUBMITTING_HEADER: &str = "seamline-submitting";

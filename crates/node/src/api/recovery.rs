@@ -24,6 +24,13 @@ pub struct RecoverView {
     /// Whether it goes on from its store, which has all that was confirmed.
     #[serde(default)]
     pub from_store: bool,
+    /// The cluster's new identity. With it as the header `Seamline-Recovery`, only a node that knows this recovery tells
+    /// of its outcome.
+    #[serde(default)]
+    pub identity: Option<String>,
+    /// Whether tokens from before it wait for `seamline user confirm`.
+    #[serde(default)]
+    pub suspends_tokens: bool,
 }
 
 /// What a cluster holds once its recovery is over.

@@ -24,6 +24,8 @@ pub struct World {
     pub me: Option<Place>,
     pub mirror: Mirror,
     pub import: ImportStage,
+    /// Whether the leader has last said that it still takes records from before a recovery.
+    pub awaits_records: bool,
     pub decisions: Decisions,
 }
 

@@ -438,7 +438,7 @@ pub struct News {
     /// That of the last transaction that the leader knows to be committed.
     pub serial: u64,
     pub watermark: Watermark,
-    /// Whether the leader still takes what survivors hold.
+    /// Whether the leader still takes what survivors hold, or the records of a node that the recovery has missed.
     pub is_recovering: bool,
     pub users_version: UsersVersion,
     /// See [`Leadership::replicas`](crate::control::leadership::Leadership::replicas).

@@ -22,6 +22,9 @@ const NOT_VOUCHED_FOR: &str = "What only the missing machines knew is lost, unle
     that was submitted, cancelled or forgotten, or a user who was added or revoked, in the last moments before they \
     went. Check the list of jobs, and `seamline user list`.";
 
+const SUSPENDED: &str = "The survivors may have missed a revocation, so all users' tokens are suspended. Once the \
+    recovery is over, revoke those who should have none, and then run `seamline user confirm`.";
+
 #[derive(clap::Args)]
 pub struct Create {
     /// The --data folder of this machine's node, which may be running already
@@ -71,7 +74,8 @@ impl Create {
 impl Recover {
     pub fn run(self) -> Result<(), Failure> {
         let client = self.login.connect(Some(&self.cluster), &Reporter::new(false))?;
-        let RecoverView { recovered, survivors, from_store } = client.recover(self.skip_unreadable)?;
+        let begun = client.recover(self.skip_unreadable)?;
+        let &RecoverView { recovered, ref survivors, from_store, suspends_tokens, .. } = &begun;
         if !recovered {
             note("A quorum of etcd answers, so nothing was changed.");
             return if self.json { print(serde_json::json!({"recovered": false})) } else { Ok(()) };
@@ -84,7 +88,10 @@ impl Recover {
         note(format!("The cluster goes on under a new identity, {source} {}.", survivors.join(", ")));
         notes.iter().for_each(note);
 
-        let RecoveryView { jobs, users_version, unread, suspended_users } = client.recovery().map_err(|why| {
+        let RecoveryView { jobs, users_version, unread, suspended_users } = client.recovery(&begun).map_err(|why| {
+            if suspends_tokens {
+                note(SUSPENDED);
+            }
             Failure::Failed(format!("the cluster has its new etcd, but its jobs cannot be listed yet: {why}"))
         })?;
         if !suspended_users.is_empty() {

@@ -50,6 +50,8 @@ pub struct Situation<'a> {
     pub backlogs: &'a Backlogs,
     /// Until then the view is the last leader's, and is not passed on.
     pub is_leading: bool,
+    /// See [`is_merging`](super::recovery::is_merging).
+    pub is_merging: bool,
 }
 
 impl Broadcaster {
@@ -205,7 +207,7 @@ fn send_news(
         report: peer.report,
         serial: committer.confirmed_serial,
         watermark,
-        is_recovering: committer.leadership.recovering,
+        is_recovering: committer.leadership.recovering || situation.is_merging,
         users_version: jobs.users.version(),
         replicas: committer.leadership.replicas,
         ledgers,

@@ -20,4 +20,16 @@ Two more scripts get that refusal on their second run, though their maps stay ri
 
 **The cause,** by reading. A repeat without `--detach` publishes its answer as a new version with a new time, even if OUT holds those very bytes, or an update of them. The next step's model then has another stamp, or its plan another parent. `repeat_update` in `cli/src/commands/run/update.rs` recognises a repeat only while that update's own map is at OUT. V9 and X246 tried only one command at a time.
 
-**Open.** No fix has been tried. A repeat could leave OUT alone if it holds that job's map or an update that descends from it, as a detached repeat does. `test_a_map_and_its_corrections` and `test_one_steps_map_is_the_next_ones_input` are expected to fail.
+**The fix.** Each commit records a *lineage*: a name for its answer, after those of the maps that updates have made it from. A command whose key or state folder had its job already writes nothing if each of its files is unedited and has that job's answer in its lineage. An update that is no longer the last is compared with its job, and not with the map at OUT.
+If the map has been updated and the confidence is gone, the repeat is refused, since it could only write both. In Python, the result of a repeat whose map has been updated raises when its labels are read, as any replaced map's does.
+
+| Option | Why not |
+|---|---|
+| Skip the write only if OUT has the same bytes | The first step would still undo the updates |
+| Walk back through the log's versions | A restored version keeps its update's name, but not its place after its parent |
+| Leave OUT alone under a new key too | A user could not start a map afresh |
+| Name an answer by its provenance | That has the input's version, which an uploaded job does not depend on |
+
+**The cost.** A command with a key lists the cluster's jobs once more. A lineage keeps the first map and the last 127 updates, and the repeat of an earlier update is refused as before. `learn --validate` still writes its weights again.
+
+**The tests** are in `tests/cluster/test_scripts_with_keys.py`.

@@ -62,8 +62,8 @@ pub use model::{
     Weighted, WeightsFile, Window, read_graph_weights,
 };
 pub use output::{
-    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Measure, Painter, Piece,
-    PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
+    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
+    Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
 pub use overflow::Overflow;
 pub use planning::{Planned, plan_update};

@@ -1,6 +1,6 @@
 //! `--update`: plans it, and tells the user what they might not expect.
 
-use seamline_job::{Beginning, Model, Planned, Task, plan_update};
+use seamline_job::{Beginning, InPlace, Model, Planned, Task, plan_update};
 use seamline_node::Client;
 use seamline_node::api::{BestView, Error, JobId};
 use serde_json::json;
@@ -19,8 +19,8 @@ impl JobOptions {
         Ok(Some((job, client.best(job)?)))
     }
 
-    /// Reports the job of its key or its state folder again, if that is the update whose map is at OUT. To plan it anew
-    /// would give another job, since that map would be the parent.
+    /// Reports the job of its key or its state folder again, if that is the update whose map is at OUT, or one that this
+    /// map descends from. To plan it anew would give another job, since that map would be the parent.
     pub(super) fn repeat_update(
         &self,
         client: &Client,
@@ -37,11 +37,20 @@ impl JobOptions {
                 Err(Error::Invalid(_) | Error::Unreadable(_) | Error::NotFound(_)) => Ok(false),
                 submitted => submitted.map(|it| it == job),
             };
-        let in_place = to.holds_update(&best.task, best.report_for_files())?;
-        let Some((files, written)) = in_place.filter(|_| Some(earlier.config) == task.label_config()) else {
+        if Some(earlier.config) != task.label_config() {
             return Ok(None);
+        }
+        let in_place = match to.holds_update(&best.task, best.report_for_files())? {
+            Some((files, written)) => Some(InPlace { files, written, is_updated: false }),
+            None => to.holds_answer(&best.task, &best.model, best.report_for_files())?,
         };
-        if !has_same_inputs && (self.on.cluster.is_none() || !is_known_to_the_cluster()?) {
+        let Some(in_place) = in_place else { return Ok(None) };
+        // The plan compares the inputs with those of the map at OUT, which says nothing of an earlier update's.
+        let is_repeat = match in_place.is_updated {
+            true => is_known_to_the_cluster()?,
+            false => *has_same_inputs || (self.on.cluster.is_some() && is_known_to_the_cluster()?),
+        };
+        if !is_repeat {
             return Ok(None);
         }
         if self.files.certificate.is_some() {
@@ -60,34 +69,40 @@ impl JobOptions {
         let done = super::follow(client, job, frontend)?;
         to.check_ending(&done).map_err(Failure::Failed)?;
         frontend.event(&done)?;
-        Ok(Some(Outcome::Finished(Answer { files, written, best, window: None }.into())))
+        Ok(Some(Outcome::Finished(answer_in_place(in_place, best, frontend).into())))
     }
 
     /// The settings and the blobs of the job's request. An update starts from the version in the logs that it has read.
-    pub(super) fn plan(
-        &self,
-        beginning: Option<&Beginning>,
-        model: &mut Model,
-        frontend: &mut impl Frontend,
-    ) -> Result<Planned, Failure> {
+    pub(super) fn plan(&self, beginning: Option<&Beginning>, model: &mut Model) -> Result<Planned, Failure> {
         let Some(beginning) = beginning.filter(|_| self.files.update) else {
             return Ok(Planned { settings: self.settings.clone(), ..Planned::default() });
         };
-        let planned = plan_update::<Failure>(beginning, model, &self.settings, self.threads())?;
-        if let Some(first) = planned.undone_pins.first() {
-            frontend.warn(&format!(
-                "this undoes corrections: in {} of its tiles, the first at row {} and column {}, the map has pins that are \
+        plan_update::<Failure>(beginning, model, &self.settings, self.threads())
+    }
+}
+
+/// The answer of a repeated job whose files have been left as they were.
+pub(super) fn answer_in_place(in_place: InPlace, best: BestView, frontend: &mut impl Frontend) -> Answer {
+    let InPlace { files, written, is_updated } = in_place;
+    if is_updated {
+        frontend.notes()(&format!("{} has been updated since this job wrote it, and is left as it is", written.place));
+    }
+    Answer { files, written, best, window: None }
+}
+
+/// Tells what an update that is about to run does beyond what was asked.
+pub(super) fn warn_of(planned: &Planned, frontend: &mut impl Frontend) {
+    if let Some(first) = planned.undone_pins.first() {
+        frontend.warn(&format!(
+            "this undoes corrections: in {} of its tiles, the first at row {} and column {}, the map has pins that are \
                  now gone or of another class. If they are somebody else's, give the pins of both and update again",
-                planned.undone_pins.len(),
-                first.top,
-                first.left
-            ));
-        }
-        if planned.is_outdated {
-            frontend.warn(
-                "the input's fractions are now rounded in another way than the map's, so every tile is solved again",
-            );
-        }
-        Ok(planned)
+            planned.undone_pins.len(),
+            first.top,
+            first.left
+        ));
+    }
+    if planned.is_outdated {
+        frontend
+            .warn("the input's fractions are now rounded in another way than the map's, so every tile is solved again");
     }
 }

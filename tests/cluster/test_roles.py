@@ -2,7 +2,9 @@
 
 import os
 import signal
+import subprocess
 
+import jobs
 import jobs
 import rig
 from vouching import all_serve, finish
@@ -48,6 +50,22 @@ def test_a_worker_hands_back_its_work_on_sigterm_and_a_dead_one_is_forgotten(up,
 
     cluster.leave(silent)
     assert silent not in cluster.nodes() and not cluster.disk(silent).exists()
+
+
+def test_workers_that_get_notice_while_they_paint_leave_without_a_panic(up, tmp_path):
+    """Their pieces wait for outputs that only the frozen core node has."""
+    cluster = up(1, "--workers", 3)
+    job = cluster.ask("label", "mosaic:600x6000,seed=1", "--max-rounds", 1, "--detach")[0]["job"]
+    rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
+    workers = of_role(cluster, "worker")
+    with subprocess.Popen(jobs.command("fetch", job, "-o", tmp_path / "map.tif", "--cluster", cluster.folder)) as fetch:
+        rig.until(lambda: any(tmp_path.glob(".seamline/map.tif/*")), "the fetch to begin")
+        cluster.freeze("n1")
+        for name in workers:
+            os.kill(cluster.pids[name], signal.SIGTERM)
+        rig.until(lambda: not any(rig.processes_in(cluster.pids[name]) for name in workers), "the workers to exit")
+        fetch.kill()
+    assert not cluster.count_in_logs("panicked")
 
 
 def test_a_recovery_does_not_wait_for_workers_and_they_follow_it(up):

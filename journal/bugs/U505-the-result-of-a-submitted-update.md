@@ -12,4 +12,4 @@
 
 **Test.** `test_a_submitted_update_has_a_result`, in `tests/cluster/test_submitted_updates.py`.
 
-**Open.** No fix has been tried. The job's status has the map's path, which `result()` could use.
+**The fix.** Without an output, `result()` and `fetch()` of an update read the labels from the map that the job has published, and write nothing. If the job has published none, they ask for the map's name.

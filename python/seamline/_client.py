@@ -6,12 +6,15 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Literal
 
+import numpy as np
+
 from . import _native
 from ._calls import Event, Progress, events, wait
-from ._errors import BadInput
+from ._errors import BadInput, Failed
 from ._jobs import checked, places_of, rounds_among, say_what_goes_on
+from ._maps import Map
 from ._models import Model, Scenes, Stage, window_text
-from ._results import Labeling, Marginals, Result, Weights
+from ._results import NO_CLASS, Labeling, Marginals, Result, Weights, is_raster
 
 if TYPE_CHECKING:
     from ._options import Place
@@ -149,7 +152,10 @@ class Job:
         overwrite: bool,
         progress: Progress,
     ) -> Any:
-        kind = RESULT_OF_GOAL[self.status()["goal"]]
+        known = self.status()
+        kind = RESULT_OF_GOAL[known["goal"]]
+        if output is None and window is None and "update" in (known["done"] or known["report"] or {}):
+            return self._fetch_update(known, measures, progress)
         part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.result_path(kind.ENDING) if output is None else output
@@ -157,6 +163,24 @@ class Job:
             report, status = answer["best"]["report"], answer["best"]["status"]
             # The bound that proves the best labeling may have come in a later round.
             return kind._of(answer, status["done"] if status["state"] == "done" else report, file, is_kept=output is not None)
+
+    def _fetch_update(self, status: Event, measures: tuple[Place | None, Place | None], progress: Progress) -> Labeling:
+        """An update holds only what has changed, so its labels are read from the map that it has published."""
+        published = status.get("output")
+        if not (published and published["published"]):
+            raise BadInput(f"job {self.name} is an update that has published no map itself; name the map that it updates")
+        path = published["path"]
+        result: Labeling = self._fetch(places_of(path, *measures), path, None, measures, False, progress)
+        if not is_raster(path):
+            return replace(result, _content=result.labels)
+        whole = Map(path)
+        labels = np.empty(whole.reader.shape[1:], np.uint16)
+        for part, codes in whole.windows():
+            labels[part.top : part.top + part.height, part.left : part.left + part.width] = codes
+        if not _native.is_current(result._answer):
+            raise Failed(f"{path} no longer holds the result of job {self.name}")
+        is_wide = any(code >= NO_CLASS for code, _ in _native.classes(result._answer) or [])
+        return replace(result, _content=labels if is_wide else np.minimum(labels, NO_CLASS).astype(np.uint8))
 
     def result(self, output: Place | None = None, *, overwrite: bool = False, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""

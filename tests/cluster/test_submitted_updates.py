@@ -7,11 +7,19 @@ import seamline
 
 
 @pytest.mark.filterwarnings("ignore::seamline.NotConverged")
-@pytest.mark.parametrize("names_it", [True, pytest.param(False, marks=pytest.mark.known_bug("U505"))])
-def test_a_submitted_update_has_a_result(up, tmp_path, names_it):
-    client, out = seamline.Client(up(3, "--allow-write", tmp_path).folder), tmp_path / "map.tif"
-    logits, pins = np.random.default_rng(1).normal(size=(4, 64, 64)), np.full((64, 64), 255, np.uint8)
-    pins[:10, :10] = 1
-    client.submit(logits, output=out, scores="logits").result()
-    job = client.submit(logits, output=out, scores="logits", pins=pins, update=True)
-    assert job.result(out if names_it else None).digest == job.status()["done"]["digest"]
+@pytest.mark.parametrize(
+    ("ending", "codes"), [("tif", (0, 1, 2, 3)), ("vrt", (10, 20, 255, 300)), ("zarr", (10, 20, 30, 40)), ("npy", (0, 1, 2, 3))]
+)
+def test_a_submitted_update_has_a_result(up, tmp_path, ending, codes):
+    client, out = seamline.Client(up(3, "--allow-write", tmp_path).folder), tmp_path / f"map.{ending}"
+    logits, pins = np.random.default_rng(1).normal(size=(4, 64, 64)), np.full((64, 64), codes[2], np.uint16)
+    logits[:, 50:, 50:] = np.nan
+    pins[:10] = codes[1]
+    legend = {"classes": [{"name": f"class {code}", "value": code} for code in codes]}
+    how = {"scores": "logits", "legend": legend}
+    client.submit(logits, output=out, **how).result()
+    job = client.submit(logits, output=out, pins=pins, update=True, **how)
+    result, expected = job.result(), seamline.label(logits, pins=pins, **how).labels
+    assert result.digest == job.result(out).digest == job.status()["done"]["digest"]
+    assert result.labels.dtype == expected.dtype and np.array_equal(result.labels, expected)
+    assert np.array_equal(job.fetch().labels, expected)

@@ -67,7 +67,7 @@ Where the parts of a narrowing differ, each has a verdict of its own.
 | W43 | A tree with a huge robust region is refused | **No fix possible** in general: exact values would give a permanent, which is #P-hard ([M16](bugs/M16-M33-exact-robust-regions.md)). The refusal was announced |
 | W44 | Two pages give 112 and 120 bytes for a border | **No breach:** [the budget is 112](soft-seams.md), and the manual no longer says 120 |
 | W45 | Under one `version=`, `predict` keeps another network's windows | **Mended** for changed code and values ([Q42](bugs/Q42-another-network-under-one-version.md)). **Open** for files and a library's objects: `test_predict_notices_a_change_in_a_file_that_the_network_reads` |
-| W46 | A repeated Python call needs the same `TMPDIR` | **Open** for a lazy array, a `Grid` and a `Graph`: `test_a_call_can_be_repeated_under_its_state_with_another_tmpdir`. The call is refused, and gets no wrong answer ([N56](bugs/N56-repeating-a-call-with-arrays.md)) |
+| W46 | A repeated Python call needs the same `TMPDIR` | **Mended:** `test_a_call_can_be_repeated_under_its_state_with_another_tmpdir` ([N56](bugs/N56-repeating-a-call-with-arrays.md)) |
 | W47 | Another engine cannot resume a `--state` folder | **No breach:** an unfinished job of an earlier release is promised only its saved round, which [`fetch --state` writes](../docs/upgrading.md) |
 | W48 | An admitted job can outgrow the disk | **No breach** in the pause, which is promised. **Mended** for a job that was admitted to more than the nodes would give ([B6](bugs/B6-admitted-to-more-disk-than-it-got.md)): `test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it` |
 | W49 | Small jobs wait behind a full disk or slow tiles | **Not yet examined.** A large job that waits behind a tiny one, and holds back long ones, is **open** ([C401](bugs/C401-a-paused-job-held-up-all-long-ones.md)): `test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting` |

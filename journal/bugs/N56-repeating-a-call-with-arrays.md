@@ -8,6 +8,6 @@
 
 **The test.** `test_a_call_with_arrays_can_be_repeated_under_its_key_or_state` in `tests/python/test_calls.py`, which also changes a single value.
 
-**The cost.** Such a call reads its arrays once more. It waits for up to a minute if another call with the same key is under way on the machine, and is refused if that one lasts longer. Except for arrays in memory, a repeat needs the same `TMPDIR`.
+**The cost.** Such a call reads its arrays once more. It waits for up to a minute if another call with the same key is under way on the machine, and is refused if that one lasts longer.
 
-**Open, as W46.** A lazy array, a `Grid` and a `Graph` are written to files, and a state folder knows a file by its path. No fix has been tried. `test_a_call_can_be_repeated_under_its_state_with_another_tmpdir` is expected to fail for those.
+**W46.** A lazy array, a `Grid` and a `Graph` are written to files, and a state folder knows a file by its path, so a repeat needed the same `TMPDIR`. Those files now lie in the state folder itself for the length of the call. The test is `test_a_call_can_be_repeated_under_its_state_with_another_tmpdir`.

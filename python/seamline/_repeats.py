@@ -19,6 +19,7 @@ from typing import Any
 from ._chunks import Array
 
 PART_BYTES = 1 << 20
+STATE = "state "
 
 
 def identity_of(options: Mapping[str, Any]) -> str | None:
@@ -26,7 +27,7 @@ def identity_of(options: Mapping[str, Any]) -> str | None:
     if options.get("key") is not None:
         return f"key {options['key']}"
     state = options.get("state")
-    return f"state {os.path.realpath(state)}" if isinstance(state, (str, os.PathLike)) else None
+    return f"{STATE}{os.path.realpath(state)}" if isinstance(state, (str, os.PathLike)) else None
 
 
 @contextlib.contextmanager
@@ -35,16 +36,32 @@ def folder_for(identity: str | None) -> Iterator[Path]:
     with contextlib.ExitStack() as stack:
         folder = None
         if identity is not None:
-            name = hashlib.sha256(ascii((os.getuid(), identity)).encode()).hexdigest()[:24]
-            folder = Path(tempfile.gettempdir(), f"seamline-{name}")
             # If another call has it, a cluster still knows the job by its content, and a state folder is refused as in use.
             try:
+                folder = place_for(identity, stack)
                 folder = folder if take(folder, stack) else None
             except OSError:
                 folder = None
         folder = folder or Path(tempfile.mkdtemp(prefix="seamline-"))
         stack.callback(shutil.rmtree, folder, ignore_errors=True)
         yield folder
+
+
+def place_for(identity: str, stack: contextlib.ExitStack) -> Path:
+    """A state folder knows its input by the path, which must not depend on TMPDIR. A cluster knows an upload by its content."""
+    name = f"seamline-{hashlib.sha256(ascii((os.getuid(), identity)).encode()).hexdigest()[:24]}"
+    if not identity.startswith(STATE):
+        return Path(tempfile.gettempdir(), name)
+    state = Path(identity.removeprefix(STATE))
+    with contextlib.suppress(FileExistsError):
+        state.mkdir(0o700, parents=True)
+        stack.callback(remove_if_empty, state)
+    return state / f".{name}"
+
+
+def remove_if_empty(folder: Path) -> None:
+    with contextlib.suppress(OSError):
+        folder.rmdir()
 
 
 def take(folder: Path, stack: contextlib.ExitStack) -> bool:

@@ -292,7 +292,7 @@ def test_a_call_with_arrays_can_be_repeated_under_its_key_or_state(cluster, tmp_
             call(other)
 
 
-@pytest.mark.parametrize("kind", ["array", *(pytest.param(it, marks=pytest.mark.known_bug("W46")) for it in ("lazy", "grid", "graph"))])
+@pytest.mark.parametrize("kind", ["array", "lazy", "grid", "graph"])
 def test_a_call_can_be_repeated_under_its_state_with_another_tmpdir(tmp_path, monkeypatch, kind):
     values = np.random.default_rng(0).normal(size=(3, 40, 40))
 

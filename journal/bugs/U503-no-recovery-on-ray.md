@@ -12,4 +12,6 @@ A recovery does work if it is run from a second shell while `start` is still wai
 
 **The cause.** In `python/seamline/ray.py`, `start` calls `cluster.stop()` on any failure of `wait`. `wait` reports only the last words of dead nodes, and never why living ones wait.
 
-**Open.** We thought of leaving the nodes running, and did not build it. A `start` that raises returns no handle, so nobody could stop them, and after a loss of all disks they would hold the ports that a new cluster needs. `test_a_stopped_cluster_that_has_lost_a_machine_can_be_recovered` is expected to fail.
+**The fix.** If the time runs out and a recovery could help, `start` leaves the nodes running and raises `NotServing`. That names the missing machines and the remedy, and carries the handle that stops the nodes. A recovery could help if a core node has a cluster on its disk, or there is a store. Otherwise the nodes are stopped as before, since they would hold the ports that a new cluster needs.
+
+**The test** is `test_a_stopped_cluster_that_has_lost_a_machine_can_be_recovered`.

@@ -91,6 +91,18 @@ class Cluster:
         self.stop()
 
 
+class NotServing(Failed):
+    """A cluster that has been started again takes no jobs yet. Its nodes are left running, so that it can be recovered."""
+
+    def __init__(self, message: str, cluster: Cluster | None = None) -> None:
+        super().__init__(message)
+        self.cluster = cluster
+
+
+class TimedOut(Failed):
+    """The nodes have not found each other in time."""
+
+
 def start(
     folder: str | os.PathLike[str],
     *,
@@ -108,6 +120,8 @@ def start(
 
     `workers` names a custom resource of Ray's, such as "spot". Machines that have it become workers, which only compute,
     may vanish at any time, and need no etcd.
+
+    If a cluster that has run before takes no jobs within `timeout`, this raises `NotServing`, and leaves the nodes running.
 
     A second call with the same arguments finds the running nodes. To change any, `stop` the cluster first.
     """
@@ -143,11 +157,24 @@ def start(
     try:
         for complaint in wait(cluster, listing, needed, timeout):
             warnings.warn(f"{complaint}; the others go on without it", stacklevel=2)
-    except BaseException:
+    except BaseException as error:
+        if isinstance(error, TimedOut) and known.get("created") and (options.get("store") or ray.get(supervisor.has_data.remote())):
+            raise NotServing(f"{error}. {advice_on_waiting(folder, known, cluster)}", cluster) from None
         if running.call == plan.call:
             cluster.stop()
         raise
     return cluster
+
+
+def advice_on_waiting(folder: str | os.PathLike[str], known: dict[str, Any], cluster: Cluster) -> str:
+    earlier = {*known["founders"], *(node["address"] for node in known["nodes"])}
+    missing = ", ".join(sorted(earlier - {node["address"] for node in cluster.nodes() if not node["last_words"]}))
+    return (
+        (f"It has had nodes at {missing}, which do not run. " if missing else "")
+        + "After a stop, every voter must be back with its disk. If one is gone for good, run "
+        + f"`seamline cluster recover {os.fspath(folder)}`, and call start again. The nodes are still running, and this "
+        + "error's `cluster.stop()` ends them"
+    )
 
 
 def flags(options: dict[str, Any]) -> list[str]:
@@ -197,7 +224,7 @@ def wait(cluster: Cluster, listing: Path, needed: int, timeout: float) -> list[s
                     return [complaint for address, complaint in broken.items() if address not in up]
         if time.monotonic() > deadline:
             reasons = (f"at {node['address']}, {node['last_words']}" for node in nodes if node["last_words"])
-            raise Failed(f"the nodes have not found each other in {timeout} s; {next(reasons, 'see node.log in their data folders')}")
+            raise TimedOut(f"the nodes have not found each other in {timeout} s; {next(reasons, 'see node.log in their data folders')}")
         time.sleep(LOOK_EVERY_SECONDS / 4)
 
 
@@ -277,6 +304,15 @@ class Supervisor:
         core = without_workers(ray_nodes(), self.plan.workers)
         return any(ray.get(keeper.create.remote()) for id, keeper in self.keepers.items() if id in core)
 
+    def has_data(self) -> bool:
+        """Whether a core node has a cluster on its disk, from which a recovery could go on."""
+        core = without_workers(ray_nodes(), self.plan.workers)
+        for question in [keeper.has_data.remote() for id, keeper in self.keepers.items() if id in core]:
+            with contextlib.suppress(ray.exceptions.RayError):
+                if ray.get(question):
+                    return True
+        return False
+
     def survey(self) -> list[dict[str, Any]]:
         found = []
         for id, question in [(id, keeper.describe.remote()) for id, keeper in self.keepers.items()]:
@@ -349,6 +385,9 @@ class Keeper:
         if self.process:
             subprocess.run([*RELAUNCH, "cluster", "create", "--data", self.home() / "node"], check=True, capture_output=True)
         return self.process is not None
+
+    def has_data(self) -> bool:
+        return self.process is not None and (self.home() / "node" / "identity").exists()
 
     def take_slot(self) -> IO[str]:
         """Locks the first of this host's folders that no other keeper has."""

@@ -1,7 +1,5 @@
 """An operator drains, recovers and configures a cluster on Ray."""
 
-import contextlib
-
 import pytest
 import ray
 
@@ -38,7 +36,6 @@ def test_a_drained_node_stays_out_until_the_next_start(cloud, tmp_path):
     assert len(start(tmp_path).nodes()) == 4 and is_up()
 
 
-@pytest.mark.known_bug("U503")
 def test_a_stopped_cluster_that_has_lost_a_machine_can_be_recovered(cloud, tmp_path):
     cloud.up(3)
     with start(tmp_path) as cluster:
@@ -46,10 +43,11 @@ def test_a_stopped_cluster_that_has_lost_a_machine_can_be_recovered(cloud, tmp_p
         digest = job.result().digest
     cloud.kill(2)
     rig.until(lambda: len(seamline.ray.ray_nodes()) == 2, "Ray to notice")
-    with contextlib.suppress(seamline.Failed):
+    with pytest.raises(seamline.ray.NotServing, match=f"{cloud.hosts[2]}:7400, which do not run.*cluster recover") as waiting:
         start(tmp_path, timeout=15)
     rig.succeed("cluster", "recover", tmp_path / "team")
     assert job.result().digest == digest
+    assert start(tmp_path).nodes() == waiting.value.cluster.nodes()
 
 
 @pytest.mark.filterwarnings("ignore:Ray had fewer")

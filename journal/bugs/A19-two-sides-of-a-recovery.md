@@ -27,4 +27,4 @@ An earlier design gave [both jobs one id](A23-two-jobs-under-one-key.md), so tha
 - "It takes the later identity at once" was false for a node that could not write it to its disk. That node went on leading. It now refuses every transaction while it hears the other side: `test_a_node_that_hears_of_a_recovery_and_cannot_save_it_confirms_nothing_more`.
 - The sides need not run at once. Machines that a recovery has missed may be started, and even recovered, while its survivors are down. They lack its revocations, and suspend nothing if half of their own voters have their logs. Their disks are the same as after a plain power cut. To suspend whenever any machine is missing would cover a part of that, at the price of stopping all users after nearly every recovery.
 
-**A third review,** by another fixer of recoveries, read the argument against `founding::recover` and `Peers::hear`, and upholds it. It found that the table's row on suspended tokens did not hold once the sides had met: the recovery that followed [dropped the lesser side's suspension](X461-a-missed-recovery-lifts-a-suspension.md). That is mended. By reading, it is still dropped if the greater side has a quorum and so needs no recovery. That side admits those tokens before they meet, too.
+**A third review,** by another fixer of recoveries, read the argument against `founding::recover` and `Peers::hear`, and upholds it. It found that the table's row on suspended tokens did not hold once the sides had met: the recovery that followed [dropped the lesser side's suspension](X461-a-missed-recovery-lifts-a-suspension.md). That is mended. It was also dropped if the greater side had a quorum, [which is mended too](C605-a-suspension-dropped-by-a-greater-branch.md). That side still admits those tokens before they meet.

@@ -90,3 +90,34 @@ def test_a_suspension_outlasts_the_recovery_that_a_machine_of_another_branch_set
     assert call(cluster, "n3", "GET", "session", token=eve)[0] == 503
     cluster.ask("user", "confirm")
     rig.until(lambda: call(cluster, "n3", "GET", "session", token=eve)[0] == 200, "her token to work")
+
+
+def test_a_suspension_outlasts_the_return_of_a_greater_branch_with_its_quorum(up):
+    cluster = up(3)
+    cluster.voters()
+    eve = users.add(cluster, "eve")
+    rig.until(lambda: has(cluster, "n3", "eve"), "n3's copy")
+    await_notes(cluster, "n1", "n2", "n3")
+    cluster.kill(*cluster.pids)
+
+    # Neither recovery of n1 and n2 is doubted, and the second makes theirs the greater identity.
+    for wiped in ((), ("n2",)):
+        for name in wiped:
+            cluster.wipe(name)
+        cluster.start("n1", "n2")
+        assert recover(cluster).get("suspended_users", []) == []
+        await_notes(cluster, "n1", "n2")
+        cluster.kill("n1", "n2")
+
+    cluster.start("n3")
+    assert recover(cluster)["suspended_users"] == ["eve"]
+    job = finish(cluster, "n3", "of the lesser branch")
+    cluster.kill("n3")
+    cluster.start("n1", "n2")
+    all_serve(cluster, names=["n1", "n2"])
+    cluster.start("n3")
+    all_serve(cluster, job)
+    assert etcd(cluster, "n3")["recoveries"] == 2
+    assert [call(cluster, name, "GET", "session", token=eve)[0] for name in cluster.pids] == [503] * 3
+    cluster.ask("user", "confirm")
+    rig.until(lambda: call(cluster, "n3", "GET", "session", token=eve)[0] == 200, "her token to work")

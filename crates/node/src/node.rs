@@ -122,6 +122,7 @@ impl Node {
             drain: drain.clone(),
         };
         tasks.spawn(output::hold_leases(host.acting_for(User::first_operator()), operator_token, memory_bytes));
+        tasks.spawn(host.registry.clone().keep_suspension_recorded());
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         let service = host.acting_for(User::first_operator());
         let for_peers = for_peers.merge(output::routes(&peers, service.clone())).merge(service.second_opinions(&peers));

@@ -122,6 +122,12 @@ pub(super) enum Row {
         confirmed: Era,
         tokens: BTreeSet<String>,
     },
+    /// The recovery which began this era has suspended these tokens. Its identity says so too, but gives way to that of
+    /// any greater branch that returns.
+    Suspended {
+        suspended: Era,
+        tokens: BTreeSet<String>,
+    },
     /// A log that was imported. It is no longer written, and shows nothing: the log may have gone on in another branch.
     Salvaged {
         era: Era,
@@ -159,6 +165,7 @@ pub(super) struct Table {
     revocations: BTreeMap<String, BTreeSet<Moment>>,
     ancestors: BTreeMap<Era, BTreeSet<Era>>,
     confirmed: BTreeMap<Era, BTreeSet<String>>,
+    suspended: BTreeMap<Era, BTreeSet<String>>,
 }
 
 impl FromIterator<Row> for Table {
@@ -177,6 +184,7 @@ impl FromIterator<Row> for Table {
                 Row::RevokedAt(hash, at) => revoked.push((hash, at)),
                 Row::Descent { era, ancestors } => table.ancestors.entry(era).or_default().extend(ancestors),
                 Row::Confirmed { confirmed, tokens } => table.confirmed.entry(confirmed).or_default().extend(tokens),
+                Row::Suspended { suspended, tokens } => table.suspended.entry(suspended).or_default().extend(tokens),
                 Row::Salvaged { .. } => {}
             }
         }
@@ -272,10 +280,26 @@ impl Table {
 
     /// Whether a token waits for an operator, since a recovery may have lost its revocation.
     pub fn is_suspended(&self, hash: &TokenHash, cluster: &ClusterIdentity) -> bool {
+        self.suspending_eras(hash, cluster).next().is_some()
+    }
+
+    /// Those of the recoveries for whose sake it waits.
+    fn suspending_eras(&self, hash: &TokenHash, cluster: &ClusterIdentity) -> impl Iterator<Item = Era> {
         let doubted = Era::from(cluster.doubted_epoch());
-        let Some(&(Moment(era, _), _)) = self.given.get(hash) else { return false };
-        let is_confirmed = self.confirmed.get(&doubted).is_some_and(|tokens| tokens.contains(hash.short()));
-        !(self.descends(era, doubted) || is_confirmed || self.users[hash].revoked)
+        let is_in_force = self.users.get(hash).is_some_and(|user| !user.revoked);
+        let is_from_before = self.given.get(hash).is_some_and(|(Moment(era, _), _)| !self.descends(*era, doubted));
+        let recorded = self.suspended.keys().copied().filter(|era| lists(&self.suspended, *era, hash));
+        let eras = recorded.chain(is_from_before.then_some(doubted));
+        eras.filter(move |era| is_in_force && !lists(&self.confirmed, *era, hash))
+    }
+
+    /// The row that records which tokens the cluster's own doubted recovery has suspended, unless rows do already.
+    pub fn record_suspension(&self, cluster: &ClusterIdentity) -> Option<Row> {
+        let suspended = Era::from(cluster.doubted_epoch());
+        let unrecorded = self.users.keys().filter(|hash| !lists(&self.suspended, suspended, hash));
+        let waiting = unrecorded.filter(|hash| self.suspending_eras(hash, cluster).any(|era| era == suspended));
+        let tokens: BTreeSet<String> = waiting.map(|hash| hash.short().into()).collect();
+        (!tokens.is_empty()).then_some(Row::Suspended { suspended, tokens })
     }
 
     /// The names of those who have such a token.
@@ -284,11 +308,15 @@ impl Table {
         tokens.map(|(_, user)| user.name.clone()).collect()
     }
 
-    /// The row that lets those tokens work again, and none that is imported later.
-    pub fn confirm(&self, cluster: &ClusterIdentity) -> Option<Row> {
-        let waiting = self.users.keys().filter(|hash| self.is_suspended(hash, cluster));
-        let tokens: BTreeSet<String> = waiting.map(|hash| hash.short().into()).collect();
-        (!tokens.is_empty()).then(|| Row::Confirmed { confirmed: cluster.doubted_epoch().into(), tokens })
+    /// The rows that let those tokens work again, and none that is imported later.
+    pub fn confirm(&self, cluster: &ClusterIdentity) -> Vec<Row> {
+        let mut waiting = BTreeMap::<Era, BTreeSet<String>>::new();
+        for hash in self.users.keys() {
+            for era in self.suspending_eras(hash, cluster) {
+                waiting.entry(era).or_default().insert(hash.short().into());
+            }
+        }
+        waiting.into_iter().map(|(confirmed, tokens)| Row::Confirmed { confirmed, tokens }).collect()
     }
 
     /// The rows that revoke every token of a name.
@@ -317,6 +345,10 @@ impl Table {
         users.dedup_by(|a, b| a.name == b.name);
         users
     }
+}
+
+fn lists(tokens: &BTreeMap<Era, BTreeSet<String>>, era: Era, hash: &TokenHash) -> bool {
+    tokens.get(&era).is_some_and(|tokens| tokens.contains(hash.short()))
 }
 
 impl fmt::Display for Role {

@@ -12,6 +12,7 @@ def label(folder, *options):
 
 
 def test_no_file_that_a_state_folder_holds_replaces_one_of_the_users(tmp_path):
+    (tmp_path / "used").mkdir()
     assert label(tmp_path / "used").returncode == 0
     names = {path.name for path in (tmp_path / "used").iterdir()} - {"labels.npy", ".seamline"}
     assert "job.json" in names

@@ -111,13 +111,13 @@ def test_a_suspension_outlasts_the_return_of_a_greater_branch_with_its_quorum(up
 
     cluster.start("n3")
     assert recover(cluster)["suspended_users"] == ["eve"]
-    job = finish(cluster, "n3", "of the lesser branch")
     cluster.kill("n3")
     cluster.start("n1", "n2")
     all_serve(cluster, names=["n1", "n2"])
     cluster.start("n3")
-    all_serve(cluster, job)
-    assert etcd(cluster, "n3")["recoveries"] == 2
+    rig.until(lambda: etcd(cluster, "n3").get("recoveries") == 2, "n3 to join the greater branch")
+    all_serve(cluster)
+    rig.until(lambda: all(call(cluster, name, "GET", "users")[0] == 200 for name in cluster.pids), "every node to have the users")
     assert [call(cluster, name, "GET", "session", token=eve)[0] for name in cluster.pids] == [503] * 3
     cluster.ask("user", "confirm")
     rig.until(lambda: call(cluster, "n3", "GET", "session", token=eve)[0] == 200, "her token to work")

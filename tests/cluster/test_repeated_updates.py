@@ -32,6 +32,9 @@ def test_an_update_is_repeated_only_while_its_own_files_are_in_place(identity, t
     assert disk.kept("map.vrt") == disk.kept("sure.tif") == {"1": "previous", "2": "current"}
     assert disk.run(*update, *identity, "--tolerance", 0.5).returncode == 2
     jobs.output_of(disk.run(*update))
+    jobs.output_of(disk.run(*update, *identity))
+    assert disk.kept("map.vrt") == disk.kept("sure.tif") == {"2": "previous", "3": "current"}
+    jobs.output_of(disk.run(*night.command, *to))
     assert disk.run(*update, *identity).returncode == 2
 
 

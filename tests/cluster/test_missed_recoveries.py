@@ -117,7 +117,10 @@ def test_a_suspension_outlasts_the_return_of_a_greater_branch_with_its_quorum(up
     cluster.start("n3")
     rig.until(lambda: etcd(cluster, "n3").get("recoveries") == 2, "n3 to join the greater branch")
     all_serve(cluster)
-    rig.until(lambda: all(call(cluster, name, "GET", "users")[0] == 200 for name in cluster.pids), "every node to have the users")
+    rig.until(
+        lambda: all(call(cluster, name, "GET", "users")[0] == 200 for name in cluster.pids),
+        "every node to have the users",
+    )
     assert [call(cluster, name, "GET", "session", token=eve)[0] for name in cluster.pids] == [503] * 3
     cluster.ask("user", "confirm")
     rig.until(lambda: call(cluster, "n3", "GET", "session", token=eve)[0] == 200, "her token to work")

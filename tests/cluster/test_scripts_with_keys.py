@@ -28,7 +28,9 @@ def pins(folder, count):
     return "--update", "--pins", folder / f"pins{count}.tif"
 
 
-@pytest.mark.parametrize(("how", "updates"), [(["--detach"], 1), ([], 1), (["--detach"], 2), ([], 2), (["--upload"], 2)])
+@pytest.mark.parametrize(
+    ("how", "updates"), [(["--detach"], 1), ([], 1), (["--detach"], 2), ([], 2), (["--upload"], 2)]
+)
 def test_a_map_and_its_corrections(up, tmp_path, how, updates):
     step, out = script_of(up(3, "--allow-write", tmp_path), tmp_path), tmp_path / "map.tif"
     steps, maps = [(), *(pins(tmp_path, count + 1) for count in range(updates))], []
@@ -91,7 +93,19 @@ def test_one_steps_marginals_are_the_next_ones_input(up, tmp_path):
     rasters.write(tmp_path / "scores.tif", np.random.default_rng(1).normal(size=(4, 48, 48)).astype(np.float32))
     written = []
     for _ in range(2):
-        rig.succeed("marginals", tmp_path / "scores.tif", *rasters.LOGITS, "-o", tmp_path / "p.tif", "--key", "a", *on_cluster)
-        rig.succeed("label", tmp_path / "p.tif", "--scores", "probabilities", "-o", tmp_path / "map.tif", "--key", "b", *on_cluster)
+        rig.succeed(
+            "marginals", tmp_path / "scores.tif", *rasters.LOGITS, "-o", tmp_path / "p.tif", "--key", "a", *on_cluster
+        )
+        rig.succeed(
+            "label",
+            tmp_path / "p.tif",
+            "--scores",
+            "probabilities",
+            "-o",
+            tmp_path / "map.tif",
+            "--key",
+            "b",
+            *on_cluster,
+        )
         written.append((tmp_path / "p.tif").stat().st_mtime_ns)
     assert written[0] == written[1]

@@ -8,7 +8,8 @@ import seamline
 
 @pytest.mark.filterwarnings("ignore::seamline.NotConverged")
 @pytest.mark.parametrize(
-    ("ending", "codes"), [("tif", (0, 1, 2, 3)), ("vrt", (10, 20, 255, 300)), ("zarr", (10, 20, 30, 40)), ("npy", (0, 1, 2, 3))]
+    ("ending", "codes"),
+    [("tif", (0, 1, 2, 3)), ("vrt", (10, 20, 255, 300)), ("zarr", (10, 20, 30, 40)), ("npy", (0, 1, 2, 3))],
 )
 def test_a_submitted_update_has_a_result(up, tmp_path, ending, codes):
     client, out = seamline.Client(up(3, "--allow-write", tmp_path).folder), tmp_path / f"map.{ending}"

@@ -43,7 +43,9 @@ def test_a_stopped_cluster_that_has_lost_a_machine_can_be_recovered(cloud, tmp_p
         digest = job.result().digest
     cloud.kill(2)
     rig.until(lambda: len(seamline.ray.ray_nodes()) == 2, "Ray to notice")
-    with pytest.raises(seamline.ray.NotServing, match=f"{cloud.hosts[2]}:7400, which do not run.*cluster recover") as waiting:
+    with pytest.raises(
+        seamline.ray.NotServing, match=f"{cloud.hosts[2]}:7400, which do not run.*cluster recover"
+    ) as waiting:
         start(tmp_path, timeout=15)
     rig.succeed("cluster", "recover", tmp_path / "team")
     assert job.result().digest == digest

@@ -5,7 +5,6 @@ import signal
 import subprocess
 
 import jobs
-import jobs
 import rig
 from vouching import all_serve, finish
 

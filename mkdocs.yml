@@ -54,6 +54,7 @@ nav:
       - Grids: docs/grids.md
       - Graphs in chunks: docs/graph-format.md
       - Limits: docs/limits.md
+      - Known issues: docs/known-issues.md
       - Glossary: docs/glossary.md
       - The contract: CONTRACT.md
       - Changelog: CHANGELOG.md

@@ -162,14 +162,14 @@ def test_every_entry_reaches_the_changelog():
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     ids = r"\b[A-Z]\d+\b"
-    pages = (ROOT / "README.md").read_text() + (ROOT / "docs/limits.md").read_text()
+    pages = "".join((ROOT / page).read_text() for page in ("README.md", "docs/known-issues.md", "docs/limits.md"))
     listed = re.findall(ids, " ".join(re.findall(r"<!--(.*?)-->", pages)))
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
     rust = "".join(path.read_text() for path in (ROOT / "crates").rglob("*.rs"))
     marks = re.findall(r'mark\.known_bug\(((?:\s*"\w+",?)+)', tests)
     marks += re.findall(r"// known_bug\((.*?)\)\s+#\[test\]\s+#\[should_panic", rust)
     marked = re.findall(ids, " ".join(marks))
-    assert set(listed) == set(marked)
+    assert sorted(listed) == sorted(set(marked)), "each bug stands once, in one of the three lists"
 
 
 def test_no_build_is_tied_to_the_processor_that_made_it():

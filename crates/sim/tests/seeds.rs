@@ -249,7 +249,7 @@ fn is_caught(bug: Bug, promise: Promise, first: u64) {
 }
 
 /// Every search tries these first. Each has caught a bug that only one seed in thousands catches.
-const RARE_CATCHES: &[u64] = &[];
+const RARE_CATCHES: &[u64] = &[7_295, 16_014];
 
 /// Some seed after the `first` that passes without the bug must break this promise with it.
 fn tampering_is_caught(tamper: Tamper, promise: Promise, first: u64) {

@@ -171,7 +171,7 @@ def test_two_separate_recoveries_become_one_cluster_with_the_jobs_and_revocation
     assert not submit(cluster, "n4", "one key", "mosaic:32x32")
 
 
-@pytest.mark.known_bug("A19")
+@pytest.mark.known_bug("A19", fails_with="assert not {'job':")
 def test_one_key_is_one_job_while_two_sides_of_a_recovery_are_apart(relayed):
     """A19. Neither side can tell the other's absence from its death."""
     cluster, _ = recovered_apart(relayed)

@@ -71,7 +71,7 @@ def test_an_update_can_be_repeated_after_a_viewer_has_added_statistics(tmp_path)
     assert b"STATISTICS" in files["map.vrt"] and disk.files() == files
 
 
-@pytest.mark.known_bug("X246")
+@pytest.mark.known_bug("X246", fails_with="assert 1 == 0")
 def test_a_fetch_adds_a_confidence_to_an_update(tmp_path):
     update = updated(disk := Folder(tmp_path), Night(tmp_path, 0), "map.tif", tmp_path)
     fetch = disk.run("fetch", *update[-2:], "-o", disk.url("map.tif"), "--confidence", disk.url("sure.tif"))

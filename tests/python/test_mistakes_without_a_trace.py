@@ -28,7 +28,7 @@ def test_the_complement_of_a_band_does_not_take_its_name():
         assert not any(it["pixels"] for it in seamline.areas("map.tif")["classes"] if it["name"] == "water")
 
 
-@pytest.mark.known_bug("N55")
+@pytest.mark.known_bug("N55", fails_with="AssertionError: assert <xarray.DataArray 'labels'")
 def test_a_computed_dataset_keeps_the_order_in_which_it_was_stored():
     written = xarray.Dataset({name: (("y", "x"), band) for name, band in zip("cab", LOGITS, strict=True)})
     written.to_zarr("a.zarr", zarr_format=2)
@@ -63,7 +63,7 @@ def test_a_bound_holds_for_doubles_that_float32_cannot_tell_apart():
         assert seamline.label(rasters.write("a.tif", doubles), **HOW).bound >= doubles[1].sum()
 
 
-@pytest.mark.known_bug("Q5")
+@pytest.mark.known_bug("Q5", fails_with="AssertionError: assert <xarray.DataArray 'labels'")
 def test_a_files_mask_outlasts_a_change_of_type():
     with rasterio.open(rasters.write("a.tif", np.int16(LOGITS)), "r+") as file:
         file.write_mask(np.tile(np.arange(60) >= 10, (60, 1)))
@@ -123,7 +123,7 @@ def test_a_legend_must_still_agree_with_some_bands_of_a_file_after_arithmetic():
         names_in_the_map_of(halved, legend={"classes": [{"name": "town"}, {"name": "trees"}]})
 
 
-@pytest.mark.known_bug("Z13", fails_with="town")
+@pytest.mark.known_bug("Z13", fails_with="assert 'town' not in [")
 def test_a_band_that_replaces_one_of_a_file_does_not_take_its_name():
     first, second = named("a.tif", LOGITS, "water", "trees", "town"), named("b.tif", -LOGITS, "sand", "rock", "ice")
     assert "town" not in names_in_the_map_of(xarray.concat([first[:2], second[2:]], "band"))
@@ -137,7 +137,7 @@ def test_a_stack_of_named_classes_keeps_their_scale():
         assert (seamline.label(bands.to_dataarray("band"), **HOW).labels == wanted).all()
 
 
-@pytest.mark.known_bug("V12")
+@pytest.mark.known_bug("V12", fails_with="DID NOT RAISE")
 def test_a_box_of_whole_degrees_is_not_taken_for_pixels():
     box = {"type": "Polygon", "coordinates": [[[12, 36], [16, 36], [16, 39], [12, 39], [12, 36]]]}
     Path("a.geojson").write_text(json.dumps({"type": "Feature", "properties": {"class": 1}, "geometry": box}))

@@ -15,8 +15,8 @@ DURATIONS = Path(__file__).with_name("durations.json")
 # A shorter test stays beside the others of its file, with which it may share fixtures.
 LONG_SECONDS = 20
 MEMORY_PER_WORKER = 2 << 30
-# Clusters take this share of the tests' time. Their etcd takes 350 MB of disk for each worker, so they do not get more.
-CLUSTERS_SHARE = 2 / 3
+# So many of the workers begin with clusters. The etcd of a test takes about 350 MB of disk, so they must not all do so.
+CLUSTERS_SHARE = 0.6
 
 
 def pytest_addoption(parser):
@@ -39,7 +39,7 @@ def pytest_xdist_auto_num_workers():
 def longest_first(names, seconds, workers):
     """Orders tests for `--dist worksteal`, which gives each worker one stretch of the list, the longer stretches last.
 
-    Each stretch begins with an equal share of the long tests, and ends with quick ones, which idle workers steal.
+    Each stretch has an equal share of the long tests near its start, and ends with quick ones, which idle workers steal.
     """
     parts, loads = [[] for _ in range(workers)], [0] * workers
     for_clusters = math.ceil(CLUSTERS_SHARE * workers)
@@ -60,9 +60,13 @@ def longest_first(names, seconds, workers):
     short = sorted((name for name in names if name not in seconds), key=is_of_a_cluster, reverse=True)
     share = math.ceil(sum(map(is_of_a_cluster, short)) / for_clusters)
     for worker in range(for_clusters):
+        long = len(parts[worker])
         for _ in range(share):
             if short and not is_full(worker):
                 parts[worker].append(short.pop(0))
+        # The longest tests also have the largest clusters, so every other worker takes its small ones first.
+        if worker % 2:
+            parts[worker] = parts[worker][long:] + parts[worker][:long]
     for worker in range(workers):
         while not is_full(worker):
             parts[worker].append(short.pop(0))

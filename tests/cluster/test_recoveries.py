@@ -1,6 +1,8 @@
 """A recovery leaves nobody out for good. What either side has confirmed is kept when they meet."""
 import base64
+import contextlib
 import functools
+import http.client
 import json
 import shutil
 import time
@@ -80,6 +82,15 @@ def test_a_recovery_beside_a_quorum_reports_its_own_jobs_and_suspension(relayed)
     operator = "--token-file", cluster.credentials / "operator.token"
     outcome = json.loads(rig.succeed("cluster", "recover", survivor, *operator, "--json"))
     assert (outcome["suspended_users"], outcome["kept"]) == (["ada"], [])
+
+    def asked_for_that_recovery(name):
+        headers = {"Authorization": f"Bearer {cluster.token()}", "Seamline-Recovery": etcd(cluster, "n5")["identity"]}
+        with contextlib.closing(http.client.HTTPConnection(address(cluster, name), timeout=60)) as connection:
+            connection.request("GET", "/v1/recovery", headers=headers)
+            return connection.getresponse().status
+
+    rig.until(lambda: call(cluster, "n1", "GET", "recovery")[0] == 200, "the other side's own recovery")
+    assert [asked_for_that_recovery(name) for name in ("n1", "n5")] == [503, 200]
 
 
 def test_two_recoveries_at_once_leave_one_cluster(up):

@@ -1,12 +1,15 @@
 """Workers only compute. They never vote or lead, and the cluster does not wait for them."""
 
+import contextlib
 import os
+import shutil
 import signal
 import subprocess
+import time
 
 import jobs
 import rig
-from vouching import all_serve, finish
+from vouching import address, all_serve, finish
 
 
 def of_role(cluster, role):
@@ -52,18 +55,31 @@ def test_a_worker_hands_back_its_work_on_sigterm_and_a_dead_one_is_forgotten(up,
 
 
 def test_workers_that_get_notice_while_they_paint_leave_without_a_panic(up, tmp_path):
-    """Their pieces wait for outputs that only the frozen core node has."""
-    cluster = up(1, "--workers", 3)
-    job = cluster.ask("label", "mosaic:600x6000,seed=1", "--max-rounds", 1, "--detach")[0]["job"]
+    """Their pieces wait for outputs that only a frozen node has, and that the input can no longer give."""
+    cluster = up(3, "--workers", 3, "--replicas", 1)
+    jobs.write_mosaic(tmp_path / "model", 64, 4200, seed=1)
+    job = cluster.ask("label", tmp_path / "model", "--max-rounds", 1, "--shards", 12, "--detach")[0]["job"]
     rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
+    shutil.rmtree(tmp_path / "model")
     workers = of_role(cluster, "worker")
-    with subprocess.Popen(jobs.command("fetch", job, "-o", tmp_path / "map.tif", "--cluster", cluster.folder)) as fetch:
-        rig.until(lambda: any(tmp_path.glob(".seamline/map.tif/*")), "the fetch to begin")
-        cluster.freeze("n1")
+    cluster.freeze(next(name for name in of_role(cluster, "core") if name != cluster.leader()))
+    with contextlib.ExitStack() as stack:
+        for name in workers:
+            through = (
+                "--cluster",
+                f"https://{address(cluster, name)}",
+                "--token-file",
+                cluster.credentials / "operator.token",
+            )
+            fetch = stack.enter_context(
+                subprocess.Popen(jobs.command("fetch", job, "-o", tmp_path / f"{name}.tif", *through))
+            )
+            stack.callback(fetch.kill)
+        # Nothing shows that a piece has begun to wait. If none has, the test only shows less.
+        time.sleep(2)
         for name in workers:
             os.kill(cluster.pids[name], signal.SIGTERM)
         rig.until(lambda: not any(rig.processes_in(cluster.pids[name]) for name in workers), "the workers to exit")
-        fetch.kill()
     assert not cluster.count_in_logs("panicked")
 
 

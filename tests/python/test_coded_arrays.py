@@ -97,7 +97,8 @@ def test_learning_reads_an_array_as_its_file(kind):
     found = seamline.learn([scene], validate=[scene], **LEARN)
     assert (found.digest, found.report["validation"]) == (expected.digest, expected.report["validation"])
     array = KINDS[kind](files["features"])
-    assert len({seamline.label(it, guide="guide.tif", weights=found).digest for it in (array, "features.tif")}) == 1
+    # The annotations lack a class, and the features have a band for each.
+    assert len({seamline.label(it, guide="guide.tif", weights=found, trust_input=True).digest for it in (array, "features.tif")}) == 1
 
 
 @pytest.mark.parametrize("kind", KINDS)

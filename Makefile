@@ -19,14 +19,12 @@ export PYTHON := $(CURDIR)/.venv/bin/python
 RUST_TESTS := cargo test --workspace --locked
 PYTEST := "$(PYTHON)" -m pytest -n auto --dist worksteal -rsfE --durations 40
 PHASE := bash tools/phase.sh
-# For what nothing waits for.
-IDLE := nice -n 19
 QUICK_TESTS := $(addprefix tests/,test_repository.py test_golden.py test_same_bits.py test_bad_input.py test_site.py \
 	maps/test_reading.py maps/test_writing.py python/test_arrays.py cluster/test_commands.py cluster/test_openapi.py)
 
 TESTS := $(QUICK_TESTS)
 
-.PHONY: all build demo test check try lint tools build-tests test-rust test-python docs build-wheel wheel dist bench promises clean
+.PHONY: all build demo test check try lint lint-rust lint-python tools build-tests test-rust test-python docs build-wheel wheel dist bench promises clean
 # Only `make test` and `make check` work side by side, in a make of their own. Cargo must not take its jobs for the cores.
 ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
@@ -72,21 +70,25 @@ try: .venv/requirements.txt
 	@ln -sf ../../lib_native.so target/quick/package/seamline/_native.abi3.so
 	SEAMLINE_BIN="$(CURDIR)/target/quick/seamline" PYTHONPATH="$(CURDIR)/target/quick/package" "$(PYTHON)" -m pytest $(TESTS)
 
+lint: lint-rust lint-python
+
 # Clippy has a folder of its own, or it would lock the Rust tests out of theirs.
-lint: .venv/requirements.txt
+lint-rust:
 	@$(NEED) compiler linters
 	$(PHASE) rustfmt cargo fmt --all --check
+	$(PHASE) clippy cargo clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
+
+lint-python: .venv/requirements.txt
 	$(PHASE) ruff-format "$(PYTHON)" -m ruff format --check
 	$(PHASE) ruff "$(PYTHON)" -m ruff check
-	$(PHASE) mypy $(IDLE) "$(PYTHON)" -m mypy
-	$(PHASE) clippy $(IDLE) cargo clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
+	$(PHASE) mypy "$(PYTHON)" -m mypy
 
 tools:
 	@$(PHASE) tools $(NEED) etcd curl chromium faults s3 azure gdal promtool
 
 build-tests:
 	@$(NEED) compiler
-	$(PHASE) build-tests $(IDLE) $(RUST_TESTS) --no-run
+	$(PHASE) build-tests $(RUST_TESTS) --no-run
 
 test-rust: build-tests tools .venv/requirements.txt
 	$(PHASE) rust "$(PYTHON)" tools/rust_tests.py

@@ -9,9 +9,11 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,7 +22,8 @@ ROOT = Path(__file__).resolve().parent.parent
 CARGO = ["cargo", "test", "--workspace", "--locked"]
 WITHOUT_CLOCKS = {"model", "wavefront", "grid-labeling", "grid-marginals", "region-graphs", "learn", "protocol", "sim"}
 # A program prints a line whenever a test ends. One that has printed nothing for this long hangs.
-HANG_SECONDS = 1200
+HANG_SECONDS = 1800
+INTERRUPTED = threading.Event()
 
 
 def stacks_of(pid: int) -> str:
@@ -41,15 +44,18 @@ def unfinished(output: str) -> list[str]:
 def run(command: list[str], folder: Path, hang_seconds: float = HANG_SECONDS) -> tuple[bool, str]:
     """Whether the program's tests have passed, and what to print."""
     with tempfile.TemporaryFile("a+b") as log:
-        process = subprocess.Popen(command, cwd=folder, stdout=log, stderr=subprocess.STDOUT)
+        # Linux may share the cores evenly between sessions, of which the Python tests have a hundred.
+        process = subprocess.Popen(command, cwd=folder, stdout=log, stderr=subprocess.STDOUT, start_new_session=True)
         size, last_output, stacks = 0, time.monotonic(), None
         while process.poll() is None:
-            time.sleep(0.1)
-            if (new_size := os.fstat(log.fileno()).st_size) != size:
+            if INTERRUPTED.wait(0.1):
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+            elif (new_size := os.fstat(log.fileno()).st_size) != size:
                 size, last_output = new_size, time.monotonic()
             elif time.monotonic() - last_output > hang_seconds:
                 stacks = stacks_of(process.pid)
-                process.kill()
+                os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
         log.seek(0)
         output = log.read().decode(errors="replace")
@@ -70,6 +76,8 @@ def main() -> None:
     os.environ.setdefault("PROPTEST_RNG_SEED", "0")
     listing = [*CARGO, "--no-run", "--message-format=json-render-diagnostics"]
     built = map(json.loads, subprocess.run(listing, cwd=ROOT, stdout=subprocess.PIPE, check=True).stdout.splitlines())
+    for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
+        signal.signal(number, lambda *_: INTERRUPTED.set())
     with ThreadPoolExecutor(1) as in_turn, ThreadPoolExecutor(32) as side_by_side:
         runs = {}
         for it in built:

@@ -69,7 +69,7 @@ class LargeBucket(Bucket):
 
 
 class Store(store.Server):
-    """It serves `s3://bucket` itself, without a limit on the rate."""
+    """It serves `s3://bucket` itself, without a limit on writes."""
 
     bucket: Bucket
 

@@ -1,6 +1,8 @@
 # Undoing a companion
 <!-- Data in and out: How a confidence whose map never comes is taken back, by anybody, without stopping another writer -->
 
+[One commit for all outputs](one-commit-for-all-outputs.md) has replaced this design.
+
 ## The problem
 
 A confidence has a log of its own, and is committed before its map. [Q39](bugs/Q39-a-map-and-its-confidence.md) and [X244](bugs/X244-a-failed-run-and-its-confidence.md) left it beside the old map in four ways: its own install failed, its job was refused or cancelled, the old map had none, or the undo failed too.

@@ -25,7 +25,7 @@ WINDOW, HALO = 32, 8
 
 def having(part: str) -> list[str]:
     """The releases that have stored a part which not all have."""
-    if part in ("companions", "manifests"):
+    if part in ("companions", "interrupted", "manifests"):
         return [release for release in RELEASES if release not in [*CONVERTED, "0.4.0", "0.4.0-early", "0.5.0-early"]]
     lacking = {"own_etcd": ["0.4.0"], "versions": [*CONVERTED, "0.4.0"]}.get(part, [*CONVERTED, "0.4.0-early"])
     return [release for release in RELEASES if release not in lacking]

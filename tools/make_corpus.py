@@ -25,6 +25,7 @@ import rasterio
 
 import corpus
 import stores
+from bucket import Answer, Bucket, Request, error
 
 PROGRAM = sys.argv[1]
 VERSION = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
@@ -484,6 +485,42 @@ def companions() -> Any:
     return {"command": command, "maps": maps}
 
 
+def interrupted() -> Any:
+    """Maps with a confidence, in a store, whose second run was refused one record of a log, or all records from that one on."""
+    cases = {
+        "confidence-committed": ("sure.tif", 6, True),
+        "confidence-installed": ("map.tif", 5, True),
+        "confidence-undone": ("map.tif", 5, False),
+        "first-confidence-undone": ("map.tif", 5, False),
+    }
+    with stores.serving(server := Bucket(Path.cwd())):
+        os.environ.update(server.env)
+        for case, (name, record, is_lasting) in cases.items():
+            is_first = case.startswith("first")
+            out = f"-o s3://bucket/{case}/map.tif"
+            confidence = f"--confidence {'interrupted' if is_first else f's3://bucket/{case}'}/sure.tif"
+            run(f"label mosaic:20x20,seed=1 {out} {'' if is_first else confidence}")
+            server.meddle = refusing(f"{case}/.seamline/{name}/log/{record:08}.json", is_lasting)
+            if not attempt(f"label mosaic:20x20,seed=2 {out} {confidence}").returncode:
+                raise RuntimeError(f"the run of {case} has not failed")
+            server.meddle = lambda _: None
+        server.download(Path("interrupted/bucket"))
+    return {"cases": list(cases)}
+
+
+def refusing(key: str, is_lasting: bool) -> Callable[[Request], Answer | None]:
+    """Refuses the write of one record, and if that is lasting, those of all records after it."""
+    refused: list[str] = []
+
+    def meddle(request: Request) -> Answer | None:
+        if request.command == "PUT" and (is_lasting and "/log/" in request.key if refused else request.key == key):
+            refused.append(request.key)
+            return error(403, "AccessDenied")
+        return None
+
+    return meddle
+
+
 def write_many_files(folder: Path) -> None:
     """The same logits as a Zarr whose manifest has two parts that are blobs, and as a mosaic. Both lack some files."""
     import zarr
@@ -534,7 +571,7 @@ def manifests() -> Any:
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
     parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
-        RELEASE, [own_etcd, versions, updates, holes, parents, store, companions, manifests]
+        RELEASE, [own_etcd, versions, updates, holes, parents, store, companions, interrupted, manifests]
     )
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)

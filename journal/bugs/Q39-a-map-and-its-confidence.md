@@ -12,10 +12,12 @@
 
 **Later still.** A detached job took no confidence back, since a restore would overtake the next submission. [An undo now overtakes nobody](../undoing-a-companion.md).
 
+**In the end,** [one commit](../one-commit-for-all-outputs.md) replaced the intents and the undos. No failure leaves a confidence whose map will never come, and `versions` on the map alone finishes every output.
+
 **What stays open.** No storage changes two names at once, so a kill can always come between them. Without an exchange of names OUT is absent for a moment, since a rename over it would lose a file that came just before. We checked that again: NFS has only `link`, which needs a free name, and `rename`, which has no condition. An absence that `versions` mends is better than a loss.
 
 **A second check,** by a fixer who had not written this, agrees on the two names. The absence on NFS is a choice, and no necessity: one could link the old map into `kept/` and then rename over it. But that turns Q38's loss on for NFS, and no order of `link`, `rename` and `unlink` avoids both: the only call that changes a taken name without freeing it drops whatever had it. The choice stands.
 
-**Tests.** `test_a_map_and_its_confidence_belong_together_once_both_are_finished` and `test_in_a_store_the_commit_of_the_confidence_decides_for_both`.
+**Tests.** `test_a_map_and_its_confidence_belong_together_once_both_are_finished` and `test_in_a_store_the_commit_of_the_map_decides_for_both`.
 
 **The cost.** One more file and one more look at OUT, for a command with several outputs.

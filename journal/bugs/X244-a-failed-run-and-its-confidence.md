@@ -10,6 +10,6 @@
 
 **A second case.** If the confidence's own install failed after its commit, it stayed beside the old map. That was the fourth bug here, so [the design was reopened](../undoing-a-companion.md).
 
-**Tests.** `test_a_failed_run_keeps_the_confidence_of_the_kept_map` and `test_a_run_that_fails_in_its_confidence_leaves_the_old_one`.
+**Since then** [one commit](../one-commit-for-all-outputs.md) has replaced the undo, and a failed run keeps no further version.
 
-**The cost.** Each failed run keeps two more versions of the confidence, until two runs have succeeded.
+**Test.** `test_a_run_that_is_refused_one_record_publishes_both_or_neither_and_costs_no_version`.

@@ -8,7 +8,7 @@
 
 **What was done.** After the undo, a command looks at what its companions have left. Its error names each that is still there, whatever the reason. A detached job does not, nor a command that was overtaken.
 
-**Open.** The files stay. None of these ways to remove them was built:
+The files stayed. None of these ways to remove them was built:
 
 | Option | Why not |
 |---|---|
@@ -16,4 +16,6 @@
 | Put tombstones over a Zarr's metadata | They stay too, and the next install would delete them first, without a condition |
 | Refuse a first confidence in such a store | Every confidence is a first one once |
 
-**Test.** `test_a_failed_run_leaves_no_confidence_or_says_so`, whose strict case is expected to fail.
+**The fix.** A confidence is now [committed only after its map](../one-commit-for-all-outputs.md), so there is nothing to remove.
+
+**Test.** `test_a_map_without_a_confidence_gets_none_from_a_failed_run`.

@@ -1,4 +1,4 @@
-"""A detached job that publishes no map leaves the old one its confidence."""
+"""A detached job publishes its map and its confidence, or leaves the old map its own."""
 
 import threading
 
@@ -12,7 +12,8 @@ from outputs import StoredFolder
 
 
 @pytest.mark.parametrize("end", ["refused", "cancelled", "cancelled for another"])
-def test_the_confidence_of_a_job_that_ends_before_its_map_is_undone(folders, tmp_path, monkeypatch, end):
+@pytest.mark.parametrize("is_committed", [False, True], ids=["before its commit", "after it"])
+def test_a_job_that_ends_early_publishes_both_outputs_or_neither(folders, tmp_path, monkeypatch, end, is_committed):
     with stores.serving(bucket := Bucket(tmp_path)):
         store, struck, healed = StoredFolder(tmp_path, bucket), threading.Event(), threading.Event()
         for name, value in bucket.env.items():
@@ -23,24 +24,29 @@ def test_the_confidence_of_a_job_that_ends_before_its_map_is_undone(folders, tmp
         jobs.output_of(store.run("label", "mosaic:20x20,seed=1", *to))
         before = store.files()["sure.tif"]
 
-        def hold_the_install(request):
-            if request.command == "PUT" and "/sure.tif/kept/" in request.key and not healed.is_set():
+        def hold(request):
+            is_held = "/sure.tif/kept/" in request.key if is_committed else request.key.endswith("/handover.json")
+            if request.command == "PUT" and is_held and not healed.is_set():
                 return struck.set() or error(503, "SlowDown")
 
-        bucket.meddle = hold_the_install
+        bucket.meddle = hold
         job = detach(2)
         assert struck.wait(rig.HANG_SECONDS)
         if end == "refused":
             store.write("map.tif", b"the only copy")
         else:
             cluster.ask("cancel", job)
-            rig.until(lambda: ".seamline/map.tif/log/00000005.json" in store.files(), "the withdrawal")
+            rig.until(lambda: ".seamline/map.tif/log/00000005.json" in store.files(), "the withdrawal or the commit")
         later = end == "cancelled for another" and detach(3)
         healed.set()
-        rig.until(lambda: cluster.status(job)["state"] in ("failed", "cancelled"), "the end")
+        rig.until(lambda: cluster.status(job)["state"] in ("done", "failed", "cancelled"), "the end")
+        assert cluster.status(job)["output"]["published"] == is_committed
+        assert (b"the only copy" in store.files().values()) == (end == "refused")
         if later:
             rig.until(lambda: cluster.status(later)["state"] == "done", "the later job")
-            assert [b"seed=3" in store.files()[name] for name in ("map.tif", "sure.tif")] == [True, True]
+        if later or is_committed:
+            seed = b"seed=3" if later else b"seed=2"
+            assert [seed in store.files()[name] for name in ("map.tif", "sure.tif")] == [True, True]
         else:
             is_as_before = store.files()["sure.tif"] == before
-            assert is_as_before
+            assert is_as_before and store.kept("sure.tif") == {"1": "current"}

@@ -22,7 +22,7 @@ def with_confidence(folder, night, name):
 
 
 def assert_they_belong_together(folder, nights, name):
-    folder.versions(name), folder.versions("sure.tif")
+    folder.versions(name)
     now = folder.now()
     [night] = set(nights_shown(now / name, nights))
     with rasterio.open(now / "sure.tif") as confidence:
@@ -42,10 +42,11 @@ def test_a_map_and_its_confidence_belong_together_once_both_are_finished(disk, n
 
 
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
-@pytest.mark.parametrize("record, night", [(5, "night0"), (6, "night1")], ids=["before its commit", "after it"])
-def test_in_a_store_the_commit_of_the_confidence_decides_for_both(store, nights, name, record, night):
+@pytest.mark.parametrize("is_committed", [False, True], ids=["before its commit", "after it"])
+def test_in_a_store_the_commit_of_the_map_decides_for_both(store, nights, name, is_committed):
+    log, night = ("sure.tif", "night1") if is_committed else (name, "night0")
     jobs.output_of(store.run(*with_confidence(store, nights[0], name)))
-    is_fatal = lambda it: it.command == "PUT" and it.key == f".seamline/sure.tif/log/{record:08}.json"
+    is_fatal = lambda it: it.command == "PUT" and it.key == f".seamline/{log}/log/00000005.json"
     assert store.kill_at(is_fatal, *with_confidence(store, nights[1], name))
     assert assert_they_belong_together(store, nights, name) == night
 
@@ -99,7 +100,7 @@ def test_a_file_that_takes_the_name_at_the_last_moment_is_kept_with_only_plain_r
     assert set(written) <= set(disk.files().values())
 
 
-def test_the_old_confidence_comes_back_if_the_new_map_is_refused(store, nights):
+def test_the_old_confidence_stays_if_the_new_map_is_refused(store, nights):
     jobs.output_of(store.run(*with_confidence(store, nights[0], "map.tif")))
     is_its_commit = lambda it: it.command == "PUT" and it.key == ".seamline/map.tif/log/00000005.json"
     store.bucket.once(is_its_commit, lambda _: error(403, "AccessDenied"))

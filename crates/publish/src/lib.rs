@@ -24,8 +24,7 @@
 //! | `upkeep` | Finishing an install |
 //! | `removal`, `indexes` | Deleting what has expired, unless it was edited or some `.vrt` shows it |
 //! | `draft` | One writer's way from its claim to its commit, and whose files it may replace |
-//! | `intent` | Committing for a writer that was killed between two of its outputs |
-//! | `companion` | Undoing a confidence whose map never came |
+//! | `group` | One commit for a map and any number of other outputs |
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
 //! | `authorship` | For whom the files that a job wants to read were published |
@@ -36,12 +35,11 @@
 #![forbid(unsafe_code)]
 
 mod authorship;
-mod companion;
 mod disk;
 mod draft;
 mod files;
+mod group;
 mod indexes;
-mod intent;
 mod layout;
 mod log;
 mod objects;
@@ -59,11 +57,12 @@ mod zarr;
 pub use authorship::Authorship;
 pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
+pub use group::Group;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
 pub use placing::Receipts;
 pub use seamline_store::hedge_writes;
-pub use state::{Area, Author, Folder, Position, Reference, Version};
+pub use state::{Area, Author, Folder, Position, Version};
 pub use versions::{Kept, Listed};
 
 fn random() -> u64 {

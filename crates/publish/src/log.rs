@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_io::{OutputError, access};
-use seamline_store::{Cloud, Place};
+use seamline_store::{Bucket, Cloud, Place};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Disk, System};
+use crate::disk::{Disk, FileSystem, System};
 use crate::files::Files;
 use crate::layout::{HIDDEN, Layout, number_in};
 use crate::objects::Objects;
@@ -18,14 +18,22 @@ use crate::state::{Author, DraftId, Folder, KeptId, Position, State, Version};
 use crate::storage::{FreeNames, Plan, Storage, both, each};
 use crate::{files, random};
 
-/// Raise it if an earlier release would misread a record.
-const FORMAT: u32 = 3;
+/// That of every record that is written. What an earlier reader would get wrong is added as a [feature](Record::requires).
+const FORMAT: u32 = 4;
+
+/// How a process reaches disks and stores. Tests stand in between.
+#[derive(Clone)]
+pub(crate) struct Systems {
+    pub files: Arc<dyn FileSystem>,
+    pub bucket: Arc<dyn Bucket>,
+}
 
 /// The log of one output, as it was when it was read.
 #[derive(Clone)]
 pub struct Log {
     pub(crate) layout: Layout,
     pub(crate) storage: Arc<dyn Storage>,
+    pub(crate) systems: Systems,
     pub(crate) tail: Arc<State>,
 }
 
@@ -40,9 +48,9 @@ pub struct Claim {
     /// Where its chunks may be [placed](crate::placing).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) free_names: Option<FreeNames>,
-    /// Whoever can read an [intent](crate::intent) acts with the storage's own rights, and needs no secret.
+    /// Whoever finds a [companion's](crate::group) claim in a commit acts with the storage's own rights, and needs no secret.
     #[serde(skip)]
-    pub(crate) is_from_an_intent: bool,
+    pub(crate) is_named_by_a_commit: bool,
 }
 
 /// What has become of a claim.
@@ -76,11 +84,16 @@ pub(crate) enum Event {
     Install,
     /// The last install is [completed](State::completed) only now.
     Completion,
+    /// The companions that it had [left out](State::awaits_companions) are in place.
+    Companions,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
     format: u32,
+    /// The features that a reader must know, as in Delta Lake's protocol. This release knows none, and refuses any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    requires: Vec<String>,
     pub state: State,
     pub event: Event,
     /// The versions that it lets expire.
@@ -102,7 +115,7 @@ impl Claim {
     }
 
     fn has_key(&self, key: &str) -> bool {
-        if self.is_from_an_intent { self.draft.has_key(key) } else { key == self.key() }
+        if self.is_named_by_a_commit { self.draft.has_key(key) } else { key == self.key() }
     }
 }
 
@@ -126,6 +139,10 @@ impl Log {
 
     /// The same for one who has a [`Claim`] there, and so need not find the last record.
     pub fn unread(output: &Path) -> Result<Log, OutputError> {
+        Log::reached_by(output, &Systems { files: Arc::new(System), bucket: Arc::new(Cloud) })
+    }
+
+    pub(crate) fn reached_by(output: &Path, systems: &Systems) -> Result<Log, OutputError> {
         let unusable = |why: &dyn std::fmt::Display| {
             OutputError::Unusable(format!("{} cannot be written: {why}", output.display()))
         };
@@ -142,14 +159,10 @@ impl Log {
             Place::Url(_) => Layout { out: named, link: None },
         };
         let storage: Arc<dyn Storage> = match layout.out {
-            Place::Path(_) => Arc::new(Disk::new(layout.clone(), Arc::new(System))),
-            Place::Url(_) => Arc::new(Objects::new(layout.clone(), Arc::new(Cloud))),
+            Place::Path(_) => Arc::new(Disk::new(layout.clone(), systems.files.clone())),
+            Place::Url(_) => Arc::new(Objects::new(layout.clone(), systems.bucket.clone())),
         };
-        Ok(Log::in_storage(layout, storage))
-    }
-
-    pub(crate) fn in_storage(layout: Layout, storage: Arc<dyn Storage>) -> Log {
-        Log { layout, storage, tail: State::empty(random() as u32).into() }
+        Ok(Log { layout, storage, systems: systems.clone(), tail: State::empty(random() as u32).into() })
     }
 
     pub(crate) fn reread(&self) -> io::Result<Log> {
@@ -244,7 +257,7 @@ impl Log {
         state: State,
         expired: Vec<Inventory>,
     ) -> io::Result<Result<State, State>> {
-        let record = Record { format: FORMAT, state, event, expired };
+        let record = Record { format: FORMAT, requires: Vec::new(), state, event, expired };
         let number = record.state.at.number;
         let place = self.layout.record(number);
         let bytes = Bytes::from(serde_json::to_vec(&record)?);
@@ -322,6 +335,7 @@ impl Record {
         };
         let is_version_sound = |it: &Version| it.number > 0 && it.draft.claim.number < it.commit && it.commit <= number;
         (1..=FORMAT).contains(&self.format)
+            && self.requires.is_empty()
             && self.state.at.number == number
             && self.state.current.as_ref().map_or(!self.state.is_pending, is_version_sound)
             && if let Event::Commit(plan) = &self.event { is_plan_sound(plan) } else { true }

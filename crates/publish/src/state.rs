@@ -42,16 +42,16 @@ pub(crate) struct DraftId {
     pub start: u32,
 }
 
-/// A claim without its secret.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Entry {
+/// A [companion](crate::group), and its claim without the secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reference {
+    /// Its path or its URL.
+    pub name: String,
+    /// Whether that is from the map's folder, which may be moved, or mounted elsewhere.
+    pub is_relative: bool,
     pub draft: DraftId,
     pub seen: Position,
 }
-
-/// Another output, and a claim in its log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Reference(pub(crate) String, pub(crate) Entry);
 
 /// Where the parts lie that an install does not move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,10 +111,7 @@ pub struct Version {
     pub(crate) is_provisional: bool,
     #[serde(default)]
     pub(crate) mark: Option<String>,
-    /// If it is a [companion](crate::companion), its map's claim, until the run is [completed](State::completed).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) companion_of: Option<Reference>,
-    /// If it undoes one, the [rank](Version::rank) of that.
+    /// Only in format 3: if it has taken back a confidence whose map never came, the [rank](Version::rank) of that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) undoes: Option<u64>,
 }
@@ -147,6 +144,9 @@ pub(crate) struct State {
     pub is_pending: bool,
     /// Until then, the version whose place it takes.
     pub replaced: Option<Version>,
+    /// Whether its commit names [companions](crate::group) that nobody has yet found to be all in place.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_companions: bool,
     /// The version that the last install has replaced, if that was as we wrote it.
     pub previous: Option<Version>,
     /// Such versions before it that have yet to expire, the oldest first.
@@ -209,11 +209,6 @@ impl State {
         draft.start == 0 && self.placers.contains(&draft.claim.number)
     }
 
-    /// Whether a writer who may yet commit has been allowed to place chunks.
-    pub fn has_open_placer(&self) -> bool {
-        !self.placers.is_subset(&self.withdrawn)
-    }
-
     /// After a commit by a writer who had read `seen`, if that is allowed.
     pub fn committed(&self, seen: Position, version: Version) -> Option<State> {
         let claim = version.draft.claim;
@@ -223,7 +218,6 @@ impl State {
         assert!(self.last_claim() < claim.number && claim <= self.at, "a commit follows its claim, and that its read");
         let mut next = self.claimed();
         let version = Version { number: self.version() + 1, commit: next.at.number, ..version };
-        next.withdrawn.insert(claim.number);
         next.withdrawn.retain(|&other| other > version.rank());
         next.replaced = next.current.replace(version);
         next.is_pending = true;
@@ -251,7 +245,6 @@ impl State {
     /// of those before the last other one that was completed. Each expires if it `is_unused`, and is else set aside.
     pub fn completed(mut self, mut is_unused: impl FnMut(KeptId, &Version) -> bool) -> State {
         let last_completed = self.version().saturating_sub(std::mem::take(&mut self.uncompleted));
-        self.current.iter_mut().for_each(|it| it.companion_of = None);
         let versions = || self.spares().map(|(_, version)| version).chain(&self.current);
         let is_undone = |it: &Version| it.undoes.is_none() && versions().any(|later| later.undoes == Some(it.rank()));
         let last_converged = versions().filter(|it| !it.is_provisional && !is_undone(it)).map(|it| it.number).max();

@@ -9,7 +9,8 @@ use seamline_store::{Place, Tagged, side_by_side, together};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Metadata};
-use crate::state::{DraftId, Position, Stamps, State, Version};
+use crate::layout::STAGED;
+use crate::state::{DraftId, Position, Reference, Stamps, State, Version};
 
 /// How closely files are looked at. A store always gives tags.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,6 +34,18 @@ pub(crate) struct Plan {
     /// The chunks that have been [placed](crate::placing), by their suffixes at OUT.
     #[serde(default, skip_serializing_if = "Files::is_empty")]
     pub placed: Files,
+    /// The other outputs that the commit publishes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub companions: Vec<Reference>,
+}
+
+impl Plan {
+    /// Whether each part that is to be moved is among these files of a draft.
+    pub fn is_staged_in(&self, draft: &Files) -> bool {
+        let has_all =
+            |step: &Step| step.parts.keys().all(|part| draft.contains_key(&format!("/{}/{STAGED}{part}", step.source)));
+        self.steps.iter().all(has_all)
+    }
 }
 
 /// The names at OUT that the chunks of the next version will have.

@@ -1,30 +1,81 @@
 //! What anybody may do for a log: finish its install.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
+use seamline_io::OutputError;
 use seamline_store::Place;
 
 use crate::files;
 use crate::log::{Event, Log};
-use crate::state::{Displaced, Folder, State};
+use crate::state::{Displaced, Folder, State, Version};
 use crate::storage::{Detail, Installed, Plan, each};
 
 /// Who installs a version.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Installer {
+    /// The only one who lets earlier versions expire.
     ItsWriter,
+    /// One who has come only to finish it.
+    Mender,
+    /// One who wants to replace it, or to read it.
     Another,
+    /// One who commits a [companion](crate::group) there. It follows no other commit's companions, which could lead in a circle.
+    Companion,
+}
+
+impl Installer {
+    /// Whether it installs a map although one of its companions has failed like this.
+    fn goes_on_after(self, error: &OutputError) -> bool {
+        match self {
+            Installer::ItsWriter => matches!(error, OutputError::Unusable(_)),
+            Installer::Mender => matches!(error, OutputError::Unusable(_) | OutputError::Unseen(_)),
+            Installer::Another | Installer::Companion => true,
+        }
+    }
 }
 
 impl Log {
+    /// Finishes the install that a killed writer has left, if there is one.
+    pub fn finish_install(&self) -> Result<Log, OutputError> {
+        self.finish_as(Installer::Another)
+    }
+
+    pub(crate) fn finish_as(&self, by: Installer) -> Result<Log, OutputError> {
+        let mut tail = (*self.tail).clone();
+        while tail.is_pending {
+            tail = self.settle(tail, by).map_err(|cause| self.failed(cause))?;
+        }
+        if self.tail.is_pending {
+            self.collect(&tail);
+        }
+        Ok(Log { tail: tail.into(), ..self.clone() })
+    }
+
+    pub(crate) fn plan_of(&self, version: &Version) -> io::Result<Arc<Plan>> {
+        match self.record(version.commit)?.map(|record| record.event) {
+            Some(Event::Commit(plan)) => Ok(plan),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "a record of its log is missing")),
+        }
+    }
+
     /// Finishes the install that is pending in this state, if one is, and gives a later state.
-    pub(crate) fn settle(&self, state: State, by: Installer) -> io::Result<State> {
+    pub(crate) fn settle(&self, mut state: State, by: Installer) -> io::Result<State> {
         let Some(version) = state.current.as_ref().filter(|_| state.is_pending) else { return Ok(state) };
-        let Some(Event::Commit(plan)) = self.record(version.commit)?.map(|record| record.event) else {
-            return Err(io::Error::new(ErrorKind::InvalidData, "a record of its log is missing"));
-        };
+        let plan = self.plan_of(version)?;
         // A commit counts only if all its parts are there, and its writer may have been dead for long.
         let is_whole = self.storage.has_parts(version, &plan)? && self.incomplete(&version.folders)?.is_none();
+        // On a disk, parts that have left their draft are either lost, or on their way after the companions.
+        let is_staged = || {
+            self.storage.files(&self.layout.draft(version.draft), Detail::Sizes).map(|found| plan.is_staged_in(&found))
+        };
+        if state.awaits_companions && by != Installer::Companion && is_whole && is_staged()? {
+            let errors = self.commit_companions(&plan);
+            state.awaits_companions = !errors.is_empty();
+            if let Some(error) = errors.into_iter().find(|error| !by.goes_on_after(error)) {
+                return Err(io::Error::other(error));
+            }
+        }
         let plan = is_whole.then(|| self.storage.catch_up(plan)).transpose()?;
         self.install(state, plan.as_deref(), by)
     }
@@ -38,7 +89,8 @@ impl Log {
         Ok(each(self.storage.width(), folders, check)?.into_iter().flatten().next())
     }
 
-    /// The same for one who has the commit's plan. Without one, it only records that the version is lost.
+    /// The same for one who has the commit's plan, and has seen to its companions. Without a plan, it only records that
+    /// the version is lost.
     pub(crate) fn install(&self, state: State, plan: Option<&Plan>, by: Installer) -> io::Result<State> {
         let version = state.current.clone().expect("there is a commit");
         let is_this = |state: &State| state.is_pending && state.version() == version.number;
@@ -70,7 +122,8 @@ impl Log {
         };
         let mut tail = state.clone();
         while is_this(&tail) {
-            let next = tail.installed(stamps.clone(), displaced());
+            let awaits_companions = state.awaits_companions && stamps.is_some();
+            let next = State { awaits_companions, ..tail.installed(stamps.clone(), displaced()) };
             let is_completed = by == Installer::ItsWriter && stamps.is_some();
             let (next, expired) = if is_completed { self.complete(&next) } else { (next, Vec::new()) };
             tail = self

@@ -14,7 +14,6 @@ use crate::log::Log;
 use crate::removal::Origin;
 use crate::state::{Area, DraftId, KeptId, Version};
 use crate::storage::{Detail, each, unless_absent, unless_denied};
-use crate::upkeep::Installer;
 use crate::zarr;
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
@@ -52,21 +51,9 @@ pub struct Listed {
 }
 
 impl Log {
-    /// Finishes the install that a killed writer has left, if there is one.
-    pub fn finish_install(&self) -> Result<Log, OutputError> {
-        let mut tail = (*self.tail).clone();
-        while tail.is_pending {
-            tail = self.settle(tail, Installer::Another).map_err(|cause| self.failed(cause))?;
-        }
-        if self.tail.is_pending {
-            self.collect(&tail);
-        }
-        Ok(Log { tail: tail.into(), ..self.clone() })
-    }
-
     /// The versions that are there, the oldest first.
     pub fn versions(&self) -> io::Result<Vec<Listed>> {
-        let Log { storage, layout, tail } = self;
+        let Log { storage, layout, tail, .. } = self;
         let mut names = storage.entries(&layout.all_kept())?;
         names.sort_by_cached_key(|name| (number_in(name), name.clone()));
         let list = |name: &Option<String>| {
@@ -111,7 +98,7 @@ impl Log {
 
     /// The folders of pieces that no index is known to show.
     fn lone_pieces(&self, listed: &[Listed]) -> io::Result<Vec<Listed>> {
-        let Log { storage, layout, tail } = self;
+        let Log { storage, layout, tail, .. } = self;
         let names =
             if layout.is_mosaic() { unless_denied(storage.entries(&layout.area(Area::Pieces)))? } else { Vec::new() };
         let mut lone = BTreeSet::from_iter(names.iter().filter_map(|name| DraftId::parse(name)));
@@ -144,15 +131,9 @@ impl Log {
 
     /// Publishes a copy of a kept version as the next one. The output stays its user's.
     pub fn restore(&self, kept: &Listed) -> Result<Published, OutputError> {
-        self.bring_back(kept, false)
-    }
-
-    /// The same. If it [`is_undo`](Draft::is_undo), nothing expires, and a companion stays one.
-    pub(crate) fn bring_back(&self, kept: &Listed, is_undo: bool) -> Result<Published, OutputError> {
         let version = kept.version.clone().unwrap_or_default();
         let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
         let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
-        draft.is_undo = is_undo;
         if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
             return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
         }
@@ -165,7 +146,6 @@ impl Log {
             about: version.about,
             is_provisional: version.is_provisional,
             mark: version.mark,
-            companion_of: version.companion_of.filter(|_| is_undo),
             ..Contents::default()
         };
         let publish = |contents: Contents| {
@@ -184,7 +164,7 @@ impl Log {
 
     /// Refuses a kept map that has lost any of its files or pieces.
     fn check_whole(&self, map: &Place, found: &Files) -> Result<(), OutputError> {
-        let Log { storage, layout, tail } = self;
+        let Log { storage, layout, tail, .. } = self;
         let failed = |cause| self.failed(cause);
         // Of a Zarr in a store, a few files may have been set aside by themselves.
         let has_top = ["/.zgroup", "/.zarray", "/zarr.json"].iter().any(|top| found.contains_key(*top));

@@ -30,8 +30,15 @@ pub struct Arguments {
 pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure> {
     let read = || {
         let log = Log::read(&output)?;
-        // Whoever goes back does not want a killed writer's map to be published first.
-        let log = if restore.is_some() { log.finish_install()? } else { log.finish_commit()? };
+        // Whoever goes back is not held up by the other outputs of the version that is to go.
+        let (log, left_out) =
+            if restore.is_some() { (log.finish_install()?, Vec::new()) } else { log.finish_commit()? };
+        for why in left_out {
+            terminal::note(printable(&format!(
+                "warning: {} is in place without one of its run's outputs: {why}",
+                log.place()
+            )));
+        }
         let versions =
             log.versions().map_err(|why| Failure::Failed(format!("{} cannot be read: {why}", log.place())))?;
         Ok::<_, Failure>((log, versions))

@@ -4,7 +4,7 @@
 //! reads, a node claims at the submission, and any node commits.
 
 use seamline_io::OutputError;
-use seamline_publish::{Claim, Log, Position, Standing, Terms, Writer};
+use seamline_publish::{Claim, Group, Log, Position, Standing, Terms, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::{Destination, Draft};
@@ -73,9 +73,7 @@ impl Destination {
 
     fn versions(&self, logs: Vec<Log>, writer: &Writer) -> Vec<seamline_publish::Draft> {
         let terms = Terms { writer: writer.clone(), overwrite: self.overwrite };
-        let mut versions = Vec::from_iter(logs.into_iter().map(|log| seamline_publish::Draft::new(log, terms.clone())));
-        versions.iter_mut().skip(1).for_each(|version| version.is_companion = true);
-        versions
+        logs.into_iter().map(|log| seamline_publish::Draft::new(log, terms.clone())).collect()
     }
 
     /// Reads the logs for a job that is yet to be submitted, and writes nothing.
@@ -99,7 +97,7 @@ impl Destination {
         let mut draft = self.checked(Beginning::now(self).0, writer, task, model)?;
         let seen = || seen.iter().copied().chain(std::iter::repeat(Position::default()));
         draft.versions().zip(seen()).try_for_each(|(version, seen)| version.check_in_time(seen))?;
-        draft.versions().zip(seen()).try_for_each(|(version, seen)| version.claim(seen))?;
+        Group::claim(seen().zip(draft.versions()))?;
         Ok(Claims(draft.versions().map(|version| version.ticket().clone()).collect()))
     }
 
@@ -119,52 +117,29 @@ impl Destination {
         Ok(Draft::new(self, versions, task, model)?.shared())
     }
 
+    fn group(&self, claims: &Claims) -> Result<Group, OutputError> {
+        Ok(Group::new(self.resumed(claims, &Writer::default())?))
+    }
+
     /// What has become of a job's claims, as this machine sees it. That writes nothing.
     pub fn standing(&self, claims: &Claims) -> Result<Standing, OutputError> {
-        self.for_each_claim(claims, seamline_publish::Draft::standing)
+        self.group(claims)?.standing()
     }
 
-    /// Whether any of its files is committed, and not yet in place.
+    /// Whether its files are committed, and not yet all in place.
     pub fn awaits_install(&self, claims: &Claims) -> Result<bool, OutputError> {
-        let standings = self.resumed(claims, &Writer::default())?.into_iter().map(|version| version.standing());
-        Ok(standings.collect::<Result<Vec<_>, _>>()?.contains(&Standing::Committed))
+        self.group(claims)?.awaits_install()
     }
 
-    /// Finishes the installs of what has been committed. If that is everything, it gives the names of the files.
+    /// If its files have been committed, this puts them in place and gives their names.
     pub fn finish(&self, claims: &Claims) -> Result<Option<String>, OutputError> {
-        let is_published = self.for_each_claim(claims, seamline_publish::Draft::finish)? == Standing::Published;
-        if is_published {
-            // What is left costs only room, until the next run.
-            self.resumed(claims, &Writer::default())?.iter().skip(1).for_each(|version| drop(version.complete()));
-        }
+        let is_published = self.group(claims)?.finish()?;
         Ok(is_published.then(|| self.paths().map(|path| path.display().to_string()).collect::<Vec<_>>().join(" and ")))
     }
 
-    /// Makes sure that no process commits under these claims from now on, and removes what they have left. Unless OUT has
-    /// been committed, the other files are undone.
+    /// Makes sure that no process commits under these claims from now on, and removes what they have left. If one has
+    /// committed, the files are put in place instead.
     pub fn withdraw(&self, claims: &Claims) -> Result<Standing, OutputError> {
-        let standing = self.for_each_claim(claims, seamline_publish::Draft::withdraw)?;
-        let versions = self.resumed(claims, &Writer::default())?;
-        versions[1..].iter().try_for_each(|companion| companion.undo_without(&versions[0]))?;
-        Ok(standing)
-    }
-
-    /// Gives the standing that is furthest from being published. OUT is committed last, so it comes first here.
-    fn for_each_claim(
-        &self,
-        claims: &Claims,
-        act: fn(&seamline_publish::Draft) -> Result<Standing, OutputError>,
-    ) -> Result<Standing, OutputError> {
-        let outcomes: Vec<_> = self.resumed(claims, &Writer::default())?.iter().map(act).collect();
-        let progress = |standing: &Standing| match standing {
-            Standing::Unseen => 0,
-            Standing::Overtaken(_) => 1,
-            Standing::Withdrawn => 2,
-            Standing::Open => 3,
-            Standing::Committed => 4,
-            Standing::Published => 5,
-        };
-        let standings: Vec<_> = outcomes.into_iter().collect::<Result<_, _>>()?;
-        Ok(standings.into_iter().min_by_key(progress).expect("there is OUT"))
+        self.group(claims)?.withdraw()
     }
 }

@@ -158,15 +158,13 @@ impl Call {
             },
             Call::Withdraw(to, claims) => match to.withdraw(&claims)? {
                 Standing::Unseen => return Err(Fault::Unseen),
-                _ => json!(to.finish(&claims)?),
+                Standing::Published => json!(to.finish(&claims)?),
+                _ => Value::Null,
             },
             Call::WithdrawRenewed(to, job) => {
                 let mut is_published = true;
                 for path in to.paths() {
                     is_published &= Log::unread(path)?.withdraw_claims_of(&job.to_string())?;
-                }
-                for path in to.paths().skip(1) {
-                    Log::unread(path)?.undo_orphans(&Log::unread(&to.path)?, None)?;
                 }
                 json!(is_published.then(|| to.path.display().to_string()))
             }

@@ -82,9 +82,6 @@ impl Installer<'_> {
             Some(new) => Some(new),
             // Another process of the same job may have staged it again.
             None if self.may_be_in_place(plan)? && self.is_the_version(self.out)? => None,
-            None if self.version.undoes.is_some() && plan.steps.iter().all(|step| step.parts.is_empty()) => {
-                self.vacate(plan).map(|()| None)?
-            }
             None => self.take_staged(plan)?,
         };
         if let Some(new) = &new {
@@ -171,21 +168,13 @@ impl Installer<'_> {
     fn take_staged(&self, plan: &Plan) -> io::Result<Option<Place>> {
         let found = self.disk.map(&self.staged, Detail::Sizes)?;
         let mut parts = plan.steps.iter().flat_map(|step| &step.parts);
-        if !parts.all(|(suffix, &size)| found.get(suffix).is_some_and(|file| file.size == size)) {
+        // Format 3 has versions without any files.
+        if found.is_empty() || !parts.all(|(suffix, &size)| found.get(suffix).is_some_and(|file| file.size == size)) {
             return Ok(None);
         }
         let new = self.entry(PASSING, "");
         self.disk.rename(&self.staged, &new)?;
         Ok(Some(new))
-    }
-
-    /// Keeps the map at OUT for a version that has no files.
-    fn vacate(&self, plan: &Plan) -> io::Result<()> {
-        if self.may_be_in_place(plan)? || self.disk.look(self.out)?.is_none() {
-            return Ok(());
-        }
-        self.remove_old_sidecars()?;
-        self.displace("")
     }
 
     /// The old map may have been made private since the commit.

@@ -1,12 +1,13 @@
 //! One writer's way from its claim to its commit.
 
+mod commit;
 mod owner;
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, Read};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_io::{Finished, OutputError};
@@ -18,9 +19,10 @@ use crate::layout::{SHARED, STAGED, suffixed};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
 use crate::placing::Receipts;
-use crate::state::{Area, Author, DraftId, Folder, Position, Reference, State, Version};
-use crate::storage::{Detail, MANY, Obstacle, Placed, Plan, Staging, Step, both};
+use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
+use crate::storage::{Detail, MANY, Obstacle, Placed, both};
 use crate::upkeep::Installer;
+pub(crate) use commit::Proposal;
 
 /// How long the machines that were in the middle of a request to a store are given to end it, once their claim has been
 /// withdrawn. One that takes longer clears up after itself.
@@ -115,9 +117,6 @@ pub struct Contents {
     pub whole: Option<File>,
     /// As in [`Version`].
     pub about: serde_json::Value,
-    /// The map that its run commits after it. It is undone if that never comes.
-    #[serde(default)]
-    pub companion_of: Option<Reference>,
 }
 
 /// A kept version that is being brought back.
@@ -139,7 +138,7 @@ pub struct Occupant<'a> {
 }
 
 /// A format's own reasons not to replace a map.
-type Objection<'a> = &'a dyn Fn(&Occupant) -> Result<(), OutputError>;
+pub(crate) type Objection<'a> = &'a dyn Fn(&Occupant) -> Result<(), OutputError>;
 
 /// The end of a commit.
 #[derive(Debug, Default)]
@@ -155,10 +154,8 @@ pub struct Draft {
     pub log: Log,
     /// On what terms it is published.
     pub terms: Terms,
-    /// Whether its run has another output to commit after it, and only then [completes](Draft::complete) it.
-    pub is_companion: bool,
-    /// Whether it undoes a [companion](crate::companion).
-    pub(crate) is_undo: bool,
+    /// Whether it is committed only after the map of its [group](crate::group).
+    pub(crate) is_companion: bool,
     claim: Claim,
     /// The folder of the draft in which [`Part::File`] waits.
     pub(crate) source: String,
@@ -179,7 +176,6 @@ impl Draft {
             log,
             terms,
             is_companion: false,
-            is_undo: false,
             claim: Claim::default(),
             source,
             has_begun: Arc::default(),
@@ -315,11 +311,7 @@ impl Draft {
 
     /// Who it is to the version of its own claim.
     fn installer(&self) -> Installer {
-        if self.claim.is_from_an_intent || self.is_companion || self.is_undo {
-            Installer::Another
-        } else {
-            Installer::ItsWriter
-        }
+        if self.is_companion { Installer::Companion } else { Installer::ItsWriter }
     }
 
     fn author(&self) -> Author {
@@ -340,7 +332,7 @@ impl Draft {
         self.judge(&self.standing()?)
     }
 
-    fn judge(&self, standing: &Standing) -> Result<bool, OutputError> {
+    pub(crate) fn judge(&self, standing: &Standing) -> Result<bool, OutputError> {
         match standing {
             Standing::Open => Ok(true),
             Standing::Committed | Standing::Published => Ok(false),
@@ -409,7 +401,7 @@ impl Draft {
     }
 
     /// Makes a write, and takes it back if it has come too late for whoever has cleared up after the claim.
-    fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> Result<T, OutputError> {
+    pub(crate) fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> Result<T, OutputError> {
         let began = Instant::now();
         let written = write().map_err(|cause| self.explain(cause))?;
         if matches!(self.log.place(), Place::Url(_)) && began.elapsed() >= LATE_WRITES {
@@ -508,157 +500,6 @@ impl Draft {
         Ok(found)
     }
 
-    /// Fails if the commit is bound to, so that a writer of several outputs need not publish some of them in vain.
-    pub fn foresee(&self, contents: &Contents, objection: Objection) -> Result<(), OutputError> {
-        let (standing, state) = self.trace()?;
-        if self.has_same_answer(&standing, contents) || !self.judge(&standing)? {
-            return Ok(());
-        }
-        let log = Log { tail: state.into(), ..self.log.clone() };
-        Draft { log, ..self.clone() }.check(&contents.metadata, objection)
-    }
-
-    /// Commits the version and installs it. It also succeeds if another process has committed under the same claim, or
-    /// if a later writer has published the same answer.
-    pub fn commit(&self, contents: &Contents, objection: Objection) -> Result<Published, OutputError> {
-        let failed = |cause| self.log.failed(cause);
-        loop {
-            let (standing, state) = self.trace()?;
-            if state.is_pending && !matches!(standing, Standing::Published | Standing::Unseen | Standing::Withdrawn) {
-                let by = if standing == Standing::Committed { self.installer() } else { Installer::Another };
-                self.log.settle(state, by).map_err(failed)?;
-                continue;
-            }
-            if self.has_same_answer(&standing, contents) || !self.judge(&standing)? {
-                self.discard(&state);
-                self.log.collect(&state);
-                return Ok(Published::default());
-            }
-            let (version, plan) = match self.prepare(&state, contents, objection) {
-                // It may have looked at another writer's install, or lost its parts to that writer.
-                Err(_) if self.trace()?.1.at != state.at => continue,
-                prepared => prepared?,
-            };
-            let next = state.committed(self.claim.seen, version).expect("the claim is open, and nothing is pending");
-            self.may_be_committed.store(true, SeqCst);
-            let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
-            let (number, kept) = committed.current.as_ref().map(|it| (it.number, it.displaces())).expect("it is ours");
-            let state = self
-                .log
-                .install(committed, Some(&plan), self.installer())
-                .map_err(|cause| if self.is_companion { failed(cause) } else { self.log.uninstalled(cause) })?;
-            if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
-                self.log.collect(&state);
-                let is_set_aside = state.retained.iter().any(|(id, _)| *id == kept);
-                return Ok(Published { set_aside: is_set_aside.then(|| self.log.layout.kept(kept)) });
-            }
-        }
-    }
-
-    /// Makes sure that all parts are there and that OUT may be replaced, and gives what the commit is to record.
-    fn prepare(
-        &self,
-        state: &State,
-        contents: &Contents,
-        objection: Objection,
-    ) -> Result<(Version, Arc<Plan>), OutputError> {
-        let Log { storage, layout, .. } = &self.log;
-        let failed = |cause| self.log.failed(cause);
-        let has_lost_its_base = contents.parent.is_some_and(|parent| parent != state.version())
-            || contents.shared.iter().any(|folder| !state.needs(folder.draft));
-        if has_lost_its_base || (self.is_undo && state.has_open_placer()) {
-            return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
-        }
-        if let Some(folder) = self.log.incomplete(&contents.shared).map_err(failed)? {
-            return Err(self.log.lost_pieces(&folder));
-        }
-        // A late installer of the last version must have nothing left to move.
-        let fence = || match state.current.as_ref().map(|last| storage.discard(&layout.draft(last.draft))) {
-            Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
-            _ => Ok(()),
-        };
-        let look = || both(storage.width(), || self.look_at_out(state), fence);
-        let (stored, ((found, placed), ())) =
-            both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
-        self.check_replaceable(state, &placed.hidden_from(found.clone()), &contents.metadata, objection)?;
-
-        let mut moved = Step { source: SHARED.into(), ..Step::default() };
-        let mut sidecars = Step { source: self.source.clone(), ..Step::default() };
-        let mut in_place = [(Area::Pieces, Files::new()), (Area::Extras, Files::new())];
-        for (part, file) in contents.parts.iter().zip(stored) {
-            let Some(file) = file.or_else(|| found.get(part.name_among(&placed)?).cloned()) else {
-                let (folder, path) = self.locate(part);
-                return Err(failed(io::Error::other(format!("its part {folder}{path} is missing"))));
-            };
-            match part {
-                Part::File => {
-                    moved.source.clone_from(&self.source);
-                    moved.parts.insert(String::new(), file.size);
-                }
-                Part::Sidecar(suffix) => drop(sidecars.parts.insert(suffix.clone(), file.size)),
-                Part::Inner(path) => drop(moved.parts.insert(format!("/{path}"), file.size)),
-                Part::InPlace(area, path) => drop(in_place[*area as usize].1.insert(format!("/{path}"), file)),
-            }
-        }
-        let original = contents.original.as_ref();
-        let staging = Staging {
-            draft: self.id(),
-            parts: moved,
-            metadata: &contents.metadata,
-            found: &found,
-            original: original.map(|it| &it.place),
-            is_first: state.current.is_none(),
-            placed,
-            has_late_placers: state.placers.len() > usize::from(state.is_placer(self.id())),
-        };
-        let (mut plan, stamps) = storage.plan(staging).map_err(failed)?;
-        plan.steps.extend((!sidecars.parts.is_empty()).then_some(sidecars));
-        let mut folders = contents.shared.clone();
-        for (area, parts) in in_place.into_iter().filter(|(_, parts)| !parts.is_empty()) {
-            folders.push(Folder {
-                area,
-                draft: self.id(),
-                stamp: files::stamps(&parts).map,
-                parts: files::essential(&parts).count(),
-                bytes: files::bytes(&parts),
-            });
-            plan.in_place.extend(parts);
-        }
-        let version = Version {
-            author: self.author(),
-            time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-            about: contents.about.clone(),
-            folders,
-            draft: self.id(),
-            stamps,
-            is_foreign: original.is_some_and(|it| it.is_foreign),
-            has_foreign_sidecar: original.is_some_and(|it| it.has_foreign_sidecar),
-            is_provisional: contents.is_provisional,
-            mark: contents.mark.clone(),
-            companion_of: contents.companion_of.clone(),
-            undoes: self.is_undo.then(|| state.last_claim()),
-            ..Version::default()
-        };
-        Ok((version, plan.into()))
-    }
-
-    /// Lets a companion's earlier versions expire, once all the outputs of its run are in place.
-    pub fn complete(&self) -> Result<(), OutputError> {
-        loop {
-            let (standing, state) = self.trace()?;
-            let is_current = state.current.as_ref().is_some_and(|it| it.draft.claim == self.id().claim);
-            if standing != Standing::Published || !is_current || state.uncompleted == 0 || state.spares().count() == 0 {
-                return Ok(());
-            }
-            let (next, expired) = self.log.complete(&state.claimed());
-            let appended = self.log.append_expiring(Event::Completion, next, expired);
-            if let Ok(state) = appended.map_err(|cause| self.log.failed(cause))? {
-                self.log.collect(&state);
-                return Ok(());
-            }
-        }
-    }
-
     /// Finishes the install, if it is committed, and says what has become of it then.
     pub fn finish(&self) -> Result<Standing, OutputError> {
         loop {
@@ -711,7 +552,7 @@ impl Draft {
     }
 
     /// Whether this process has tried to append its commit.
-    pub fn may_be_committed(&self) -> bool {
+    pub(crate) fn may_be_committed(&self) -> bool {
         self.may_be_committed.load(SeqCst)
     }
 
@@ -727,20 +568,10 @@ impl Draft {
     fn discard(&self, state: &State) {
         let _ = self.log.discard_drafts(state, |draft| draft.claim == self.id().claim);
     }
-
-    /// Whether a later writer has put the same bytes at OUT. So it is with two clients of one job.
-    fn has_same_answer(&self, standing: &Standing, contents: &Contents) -> bool {
-        let (Standing::Overtaken(_), Some(mut own)) = (standing, contents.whole.as_ref()) else { return false };
-        let hash =
-            |content: &mut dyn Read| Ok::<_, io::Error>(blake3::Hasher::new().update_reader(content)?.finalize());
-        let mut compare =
-            || own.rewind().and(Ok(hash(&mut own)? == hash(&mut self.log.storage.open(self.log.place(), 0)?)?));
-        compare().unwrap_or(false)
-    }
 }
 
 impl Log {
-    fn uninstalled(&self, cause: io::Error) -> OutputError {
+    pub(crate) fn uninstalled(&self, cause: io::Error) -> OutputError {
         let fix = format!("the new version is committed, and `seamline versions {}` puts it in place", self.place());
         self.failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
     }
@@ -774,8 +605,8 @@ impl Log {
                 .filter(|it| state.placers.contains(&it.number))
                 .for_each(|&claim| self.unplace(&state, claim));
             let is_committed = state.current.as_ref().is_some_and(|it| is_the_jobs(&it.author));
-            if is_committed && state.is_pending {
-                self.settle(state, Installer::Another).map_err(|cause| self.uninstalled(cause))?;
+            if is_committed {
+                Log { tail: state.into(), ..self.clone() }.finish_commit()?;
             }
             return Ok(is_committed);
         }

@@ -16,7 +16,7 @@ use crate::layout::{Layout, STAGED, suffixed};
 use crate::nonce;
 use crate::state::{DraftId, Position, Stamps, Version};
 use crate::storage::{
-    Detail, Installed, IsPending, Leftover, Obstacle, Placing, Plan, Staging, Step, Storage, both, each, unless_absent,
+    Detail, Installed, IsPending, Leftover, Obstacle, Placing, Plan, Staging, Storage, both, each, unless_absent,
 };
 use crate::zarr::{self, GZIP, REPLACED, TIME};
 
@@ -433,10 +433,8 @@ impl Storage for Objects {
 
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {
         let found = self.files(&self.layout.draft(version.draft), Detail::Sizes)?;
-        let has_all =
-            |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/{STAGED}{it}", step.source)));
         let at_out = if plan.placed.is_empty() { Files::new() } else { self.map(&self.layout.out, Detail::Sizes)? };
-        Ok(plan.steps.iter().all(has_all) && plan.placed.keys().all(|suffix| at_out.contains_key(suffix)))
+        Ok(plan.is_staged_in(&found) && plan.placed.keys().all(|suffix| at_out.contains_key(suffix)))
     }
 
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>> {

@@ -20,7 +20,7 @@ use crate::storage::each;
 use crate::{AUXILIARY, Claim, Draft, Kept, Standing, Terms};
 
 /// There are few, so that two versions often have the same bytes.
-const ANSWERS: u64 = 4;
+pub const ANSWERS: u64 = 4;
 
 /// What a writer has seen for itself. Times count the calls of all processes.
 #[derive(Default)]
@@ -31,8 +31,8 @@ struct Testimony {
     was_stopped: bool,
 }
 
-struct History {
-    site: Site,
+pub struct History {
+    pub site: Site,
     /// By the numbers of their claims.
     writers: Mutex<BTreeMap<u64, Testimony>>,
     /// A job that several nodes publish, and its answer.
@@ -42,14 +42,23 @@ struct History {
 }
 
 impl History {
+    pub fn at(site: Site) -> History {
+        History { site, writers: Mutex::default(), job: Mutex::default(), by_hand: Mutex::default() }
+    }
+
+    /// Notes the times of a draft that has just been claimed.
+    pub fn witness(&self, draft: &Draft, had_read_by: u64, claimed_after: u64) {
+        let testimony = Testimony { had_read_by, claimed_after, ..Testimony::default() };
+        self.writers.lock().unwrap().insert(draft.ticket().draft.claim.number, testimony);
+    }
+
     fn claim(&self, process: &Process) -> Result<Draft, OutputError> {
         let log = self.site.log_for(Some(process));
         let mut draft =
             Draft::new(log.reread().map_err(|why| log.failed(why))?, Terms { overwrite: true, ..Terms::default() });
         let now = process.now();
         draft.claim(draft.log.position())?;
-        let testimony = Testimony { had_read_by: now, claimed_after: now, ..Testimony::default() };
-        self.writers.lock().unwrap().insert(draft.log.position().number, testimony);
+        self.witness(&draft, now, now);
         Ok(draft)
     }
 
@@ -89,12 +98,12 @@ impl History {
         self.publish(&draft, answer).or_else(|_| self.publish(&draft, answer))
     }
 
-    fn restore(&self, process: &Process, is_undo: bool) -> Option<()> {
+    pub fn restore(&self, process: &Process) -> Option<()> {
         let log = self.site.log_for(Some(process)).reread().ok()?.finish_install().ok()?;
-        log.bring_back(log.versions().ok()?.iter().find(|it| it.kept == Kept::Previous)?, is_undo).ok().map(drop)
+        log.restore(log.versions().ok()?.iter().find(|it| it.kept == Kept::Previous)?).ok().map(drop)
     }
 
-    fn write_by_hand(&self, random: &mut Rng, may_add_a_mask: bool) {
+    pub fn write_by_hand(&self, random: &mut Rng, may_add_a_mask: bool) {
         let Site { out, .. } = &self.site;
         let mut files = self.site.views().concat();
         if out.file_name().ends_with(".zarr") {
@@ -113,7 +122,7 @@ impl History {
     }
 
     /// OUT is one whole version: the last that was committed, or while that is being installed the one before.
-    fn check_out(&self) {
+    pub fn check_out(&self) {
         let History { site, .. } = self;
         let state = site.log().tail;
         let allowed: Vec<_> = state.current.iter().chain(&state.replaced).collect();
@@ -132,7 +141,7 @@ impl History {
     }
 
     /// Gives the number of commits.
-    fn check_order(&self) -> usize {
+    pub fn check_order(&self) -> usize {
         let (mut commits, mut lost) = (Vec::new(), Vec::new());
         let claim_of = |version: &Version| version.draft.claim.number;
         let read = self.site.log().follow(1, |record| match record.event {
@@ -157,7 +166,7 @@ impl History {
     }
 
     /// Once all is quiet a writer succeeds, nothing of the user's is lost, and nothing of the others' is left.
-    fn check_aftermath(&self, is_untouched: bool) {
+    pub fn check_aftermath(&self, is_untouched: bool) {
         let site = &self.site;
         for answer in ANSWERS..ANSWERS + 2 {
             let mut draft = site.claim();
@@ -171,13 +180,21 @@ impl History {
         }
         assert_eq!(site.texts_in(&log.layout.drafts()), [""; 0], "a draft is left");
         assert_eq!(log.storage.entries(&log.layout.records()).unwrap().len() as u64, log.position().number);
-        let left: Vec<_> = all.iter().filter(|text| text.parse().is_ok_and(|answer: u64| answer < ANSWERS)).collect();
-        assert!(left.is_empty() || !is_untouched, "an old version is left: {:?}", log.versions());
+        if is_untouched {
+            self.check_nothing_is_left();
+        }
+    }
+
+    /// No file in its folder is of a version from before the aftermath.
+    pub fn check_nothing_is_left(&self) {
+        let all = self.site.texts_in(&self.site.out.parent());
+        let is_old = |text: &String| text.parse().is_ok_and(|answer: u64| answer < ANSWERS);
+        assert!(!all.iter().any(is_old), "an old version is left: {:?}", self.site.log().versions());
     }
 }
 
 /// Gives the numbers of processes, of those that were killed, of commits, and of the user's files.
-fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
+fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
     let mut random = Rng::with_seed(seed);
     let name = random.choice(NAMES).unwrap();
     let habits = Habits {
@@ -197,8 +214,7 @@ fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
     for _ in 0..random.u8(..3) {
         site.publish(random.u64(..ANSWERS));
     }
-    let history =
-        Arc::new(History { site, writers: Mutex::default(), job: Mutex::default(), by_hand: Mutex::default() });
+    let history = Arc::new(History::at(site));
     // About the calls that one writer makes.
     let length = if is_in_a_store { 60 } else { 250 };
     let (has_a_user, has_late_requests) = (random.bool(), random.bool());
@@ -221,10 +237,9 @@ fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
     let check = || {
         let killed = world.run(roles.len(), 2 * u64::from(length), |number, process| {
             let outcome = match roles[number] {
-                (0..3, _) if has_undos => return history.restore(process, true).unwrap_or_default(),
                 (0..6, answer) => history.command(process, answer),
                 (role @ 6..11, answer) => history.node(process, answer, role == 10),
-                _ => return history.restore(process, false).unwrap_or_default(),
+                _ => return history.restore(process).unwrap_or_default(),
             };
             let is_cancelled = has_a_user || roles.iter().any(|&(role, _)| role == 10);
             match outcome {
@@ -236,11 +251,7 @@ fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
         });
         history.check_out();
         let commits = history.check_order();
-        if let Medium::Store(server) = &history.site.medium {
-            // Only the installer that made such a copy, and got its answer, can tell it from somebody's edit.
-            let mut server = server.lock().unwrap();
-            server.ownerless_copies().iter().for_each(|key| drop(server.objects.remove(key)));
-        }
+        history.site.remove_ownerless_copies();
         history.check_aftermath(!(has_a_user || (is_in_a_store && has_late_requests)));
         [roles.len(), killed, commits, history.by_hand.lock().unwrap().len()]
     };
@@ -249,11 +260,14 @@ fn run(seed: u64, is_in_a_store: bool, has_undos: bool) -> [usize; 4] {
     })
 }
 
-fn run_many(is_in_a_store: bool, has_undos: bool) {
+/// So many, unless the environment says otherwise.
+pub fn seeds(count: u64) -> std::ops::Range<u64> {
     let variable = |name| std::env::var(name).ok().map(|number| number.parse::<u64>().unwrap());
-    let seeds =
-        variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(400), |seed| seed..seed + 1);
-    let counts = each(4, seeds, |&seed| Ok(run(seed, is_in_a_store, has_undos))).unwrap();
+    variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(count), |seed| seed..seed + 1)
+}
+
+fn run_many(is_in_a_store: bool) {
+    let counts = each(4, seeds(400), |&seed| Ok(run(seed, is_in_a_store))).unwrap();
     let [processes, killed, commits, files] = [0, 1, 2, 3].map(|kind| counts.iter().map(|it| it[kind]).sum::<usize>());
     println!(
         "{} histories: {processes} processes, {killed} killed, {commits} commits, {files} files by hand",
@@ -263,23 +277,17 @@ fn run_many(is_in_a_store: bool, has_undos: bool) {
 
 #[test]
 fn on_a_disk_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(false, false);
+    run_many(false);
 }
 
 #[test]
 fn in_a_store_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(true, false);
-}
-
-#[test]
-fn among_undos_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(false, true);
-    run_many(true, true);
+    run_many(true);
 }
 
 #[test]
 fn a_late_installer_removes_its_copies_though_others_lie_beside_them() {
     for seed in [958, 8956, 11644] {
-        run(seed, true, false);
+        run(seed, true);
     }
 }

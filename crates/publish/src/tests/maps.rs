@@ -12,10 +12,10 @@ use tempfile::TempDir;
 
 use super::bucket::{Client, Server};
 use super::world::Process;
-use crate::disk::{Disk, FileSystem};
-use crate::layout::{Layout, suffixed};
-use crate::objects::Objects;
-use crate::storage::{Detail, Storage};
+use crate::disk::FileSystem;
+use crate::layout::suffixed;
+use crate::log::Systems;
+use crate::storage::Detail;
 use crate::{AUXILIARY, Area, Contents, Draft, Log, Metadata, Part, Published, Terms};
 
 pub const NAMES: [&str; 3] = ["map.tif", "map.vrt", "map.zarr"];
@@ -36,11 +36,13 @@ pub enum Calls {
     OnlyRenames,
 }
 
+#[derive(Clone)]
 pub enum Medium {
-    Disk(TempDir, Calls),
+    Disk(Arc<TempDir>, Calls),
     Store(Arc<Mutex<Server>>),
 }
 
+#[derive(Clone)]
 pub struct Site {
     pub medium: Medium,
     pub out: Place,
@@ -75,21 +77,38 @@ impl Site {
     /// In memory where there is such a file system, since every step is synced.
     pub fn on_disk(name: &str, calls: Calls) -> Site {
         let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-        Site { out: Place::Path(folder.path().join(name)), medium: Medium::Disk(folder, calls) }
+        Site { out: Place::Path(folder.path().join(name)), medium: Medium::Disk(folder.into(), calls) }
     }
 
     pub fn in_store(name: &str, server: Arc<Mutex<Server>>) -> Site {
         Site { out: Place::Url(format!("s3://maps/{name}")), medium: Medium::Store(server) }
     }
 
+    /// Another output in the same folder.
+    pub fn with_name(&self, name: &str) -> Site {
+        match &self.medium {
+            Medium::Disk(folder, _) => Site { out: Place::Path(folder.path().join(name)), ..self.clone() },
+            Medium::Store(server) => Site::in_store(name, server.clone()),
+        }
+    }
+
     /// The log as a process reaches it, unread.
     pub fn log_for(&self, process: Option<&Process>) -> Log {
-        let (layout, process) = (Layout { out: self.out.clone(), link: None }, process.cloned());
-        let storage: Arc<dyn Storage> = match &self.medium {
-            Medium::Disk(_, calls) => Arc::new(Disk::new(layout.clone(), Arc::new(Mount(*calls, process)))),
-            Medium::Store(server) => Arc::new(Objects::new(layout.clone(), Arc::new(Client(server.clone(), process)))),
+        let (calls, server) = match &self.medium {
+            Medium::Disk(_, calls) => (*calls, Server::new(Default::default(), fastrand::Rng::with_seed(0))),
+            Medium::Store(server) => (Calls::All, server.clone()),
         };
-        Log::in_storage(layout, storage)
+        let (files, bucket) = (Mount(calls, process.cloned()), Client(server, process.cloned()));
+        let systems = Systems { files: Arc::new(files), bucket: Arc::new(bucket) };
+        Log::reached_by(self.out.to_string().as_ref(), &systems).unwrap()
+    }
+
+    /// Only the installer that made such a copy, and got its answer, can tell it from somebody's edit.
+    pub fn remove_ownerless_copies(&self) {
+        if let Medium::Store(server) = &self.medium {
+            let mut server = server.lock().unwrap();
+            server.ownerless_copies().iter().for_each(|key| drop(server.objects.remove(key)));
+        }
     }
 
     pub fn log(&self) -> Log {
@@ -121,7 +140,7 @@ impl Site {
         match &self.medium {
             Medium::Disk(..) if is_in_place => std::fs::write(file.to_string(), text).is_ok(),
             Medium::Disk(folder, _) => {
-                let mine = tempfile::NamedTempFile::new_in(folder).unwrap();
+                let mine = tempfile::NamedTempFile::new_in(folder.path()).unwrap();
                 std::fs::write(&mine, text).is_ok() && mine.persist(file.to_string()).is_ok()
             }
             Medium::Store(server) => !server.lock().unwrap().store(file.to_string(), text.to_owned().into()).is_empty(),
@@ -223,8 +242,14 @@ pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
     Ok(contents)
 }
 
+/// Gives the draft that is to commit them, too.
+pub fn write_if_open(draft: &Draft, answer: u64) -> Result<(Draft, Contents), OutputError> {
+    let draft = if answer == STAGED_ANSWER { draft.clone() } else { placing(draft)? };
+    let contents = if draft.is_open()? { write(&draft, answer)? } else { Contents::default() };
+    Ok((draft, contents))
+}
+
 pub fn publish(draft: &Draft, answer: u64) -> Result<Published, OutputError> {
-    let draft = &if answer == STAGED_ANSWER { draft.clone() } else { placing(draft)? };
-    let contents = if draft.is_open()? { write(draft, answer)? } else { Contents::default() };
+    let (draft, contents) = write_if_open(draft, answer)?;
     draft.commit(&contents, &|_| Ok(()))
 }

@@ -136,6 +136,16 @@ fn a_copy_of_an_index_keeps_its_pieces_even_if_it_is_put_back_by_hand() {
 }
 
 #[test]
+fn a_record_that_requires_an_unknown_feature_is_refused() {
+    for site in sites("map.tif") {
+        site.publish(1);
+        let last = site.log().layout.record(3);
+        site.write(&last, &site.read(&last).unwrap().replacen('{', r#"{"requires":["something new"],"#, 1), false);
+        assert!(site.log_for(None).reread().err().unwrap().to_string().contains("of a later release"));
+    }
+}
+
+#[test]
 fn nothing_is_committed_with_a_part_missing() {
     for site in sites("map.zarr") {
         site.publish(1);

@@ -25,6 +25,8 @@ struct Schedule {
     killed: Vec<usize>,
     /// A process is overtaken before one call in so many.
     calm: u32,
+    /// One call in so many fails, and its process goes on.
+    failures: Option<u32>,
 }
 
 #[derive(Clone)]
@@ -36,8 +38,26 @@ pub struct Process {
 impl World {
     pub fn new(mut random: Rng, calm_max: u32) -> Arc<World> {
         let calm = random.u32(2..calm_max);
-        let schedule = Schedule { random, now: 0, running: None, wakes: Vec::new(), killed: Vec::new(), calm };
+        let schedule =
+            Schedule { random, now: 0, running: None, wakes: Vec::new(), killed: Vec::new(), calm, failures: None };
         Arc::new(World { schedule: schedule.into(), turn_has_passed: Condvar::new(), interlude: OnceLock::new() })
+    }
+
+    pub fn without_faults() -> Arc<World> {
+        let world = World::new(Rng::with_seed(0), 3);
+        world.schedule.lock().unwrap().calm = u32::MAX;
+        world
+    }
+
+    pub fn fail_one_call_in(&self, calls: Option<u32>) {
+        self.schedule.lock().unwrap().failures = calls;
+    }
+
+    pub fn kill_all_if(&self, is_time: bool) {
+        let mut schedule = self.schedule.lock().unwrap();
+        if is_time {
+            schedule.killed = (0..schedule.wakes.len()).collect();
+        }
     }
 
     /// Runs some processes to their ends. They begin within so many calls of each other. Gives how many were killed.
@@ -86,7 +106,7 @@ impl Process {
         }
         let mut schedule = self.world.schedule.lock().unwrap();
         schedule.now += 1;
-        let (calm, mut random) = (schedule.calm, schedule.random.fork());
+        let (calm, failures, mut random) = (schedule.calm, schedule.failures, schedule.random.fork());
         if random.u32(..calm) == 0 {
             match random.u32(..1000) * 8 / calm.max(8) {
                 0..10 => schedule.killed.push(self.number),
@@ -99,6 +119,9 @@ impl Process {
         drop(schedule);
         self.wait();
         self.world.interlude.get().inspect(|interlude| interlude(&mut random));
+        if failures.is_some_and(|calls| random.u32(..calls) == 0) {
+            return Err(io::Error::other("the storage has failed"));
+        }
         if self.is_killed() { Err(io::Error::other("killed")) } else { Ok(()) }
     }
 

@@ -413,7 +413,10 @@ impl Draft {
                     let own = std::mem::take(&mut *self.receipts.lock().unwrap());
                     self.log.take_back(&state, &self.claim, own);
                 }
-                self.judge(&standing).inspect_err(|_| self.discard(&state))?;
+                if !matches!(standing, Standing::Open | Standing::Committed) {
+                    self.discard(&state);
+                }
+                self.judge(&standing)?;
                 *open_at = Some(looked);
             }
         }

@@ -146,6 +146,18 @@ fn a_record_that_requires_an_unknown_feature_is_refused() {
 }
 
 #[test]
+fn a_part_that_lands_in_a_store_after_its_version_is_published_is_removed_by_its_writer() {
+    for site in zarr_in_stores() {
+        let mut painter = crate::Draft::new(site.log(), Default::default());
+        let publisher = site.claim();
+        painter.resume(publisher.ticket().clone());
+        maps::publish(&publisher, 3).unwrap();
+        maps::write(&painter, 3).unwrap();
+        assert_eq!((site.answers(), site.texts_in(&painter.log.layout.drafts())), (vec![3], vec![]));
+    }
+}
+
+#[test]
 fn nothing_is_committed_with_a_part_missing() {
     for site in sites("map.zarr") {
         site.publish(1);

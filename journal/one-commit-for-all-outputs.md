@@ -32,6 +32,9 @@ A foreign file that comes afterwards is set aside, as it is by the map's own ins
 | One command's map is another's companion, and the other way round | Whoever commits a companion follows no further companions, so there is no circle |
 | The map's parts are lost | No companion is committed |
 
+We had overlooked that the map's install now waits for its companions, perhaps through an outage. Two older tests caught it: a user's job, which writes with the node's rights, set aside a stranger's file that had taken its free name meanwhile.
+Such a job's install now begins with one more record, which says that the name is still free. If it is not, the map counts as lost, and its companions stay, with no old map beside them. A file that overwrites the user's own earlier map in that time is set aside, as it always was after a commit.
+
 No storage changes two names at once, so a kill can still leave the new confidence beside the old map until somebody finishes the install. That is what is left of [Q39](bugs/Q39-a-map-and-its-confidence.md).
 
 ## The format
@@ -42,7 +45,7 @@ Two fields of format 3 are still read or passed over: the rank of an undo, on wh
 
 ## Lines
 
-`intent.rs` and `companion.rs` went, with 279 lines, and so did the undo's branches in the draft, the disk's installer, the job and the node. `group.rs` has 307. In all, 653 lines of Rust outside the tests were deleted and 694 added, of which about 140 on each side only moved into `draft/commit.rs`.
+`intent.rs` and `companion.rs` went, with 279 lines, and so did the undo's branches in the draft, the disk's installer, the job and the node. `group.rs` has 307. In all, 659 lines of Rust outside the tests were deleted and 732 added, of which about 140 on each side only moved into `draft/commit.rs`.
 We had expected to save 500, and saved none. What we gained is one mechanism for two, and any number of outputs.
 
 A run with a confidence writes one handover where it wrote one intent, and plans each output once, as before. Requests were not counted again.
@@ -56,7 +59,7 @@ Each output is held to all the checks of a single one. Besides, no companion is 
 
 | | Histories | Processes | Killed | Commits | Left for `versions` to finish |
 |---|---:|---:|---:|---:|---:|
-| In a store | 4,000 | 14,000 | 2,559 | 24,651 | 456 |
+| In a store | 4,000 | 14,000 | 2,553 | 24,595 | 448 |
 | On a disk | 4,000 | 14,000 | 4,193 | 24,387 | 801 |
 
 They found no fault. To see that they can, we broke the code in three ways. An installer that skips the companions and a failed writer that discards them were both caught, in either storage. To claim the map first was not: that order only matters when two writers' claims interleave and a companion is left due as well.

@@ -636,12 +636,14 @@ def watched_store(monkeypatch, mischief, heeds_conditions=True):
 
 
 @pytest.mark.parametrize("role", ["user", "operator"])
-def test_the_next_leader_takes_no_plain_file_for_the_jobs_own(up, monkeypatch, out, role):
-    """S26, F30. The confidence is put in place just before OUT, and the leader is killed while it waits for that."""
+@pytest.mark.parametrize("is_committed", [False, True], ids=["before its commit", "after it"])
+def test_the_next_leader_takes_no_plain_file_for_the_jobs_own(up, monkeypatch, out, role, is_committed):
+    """The leader is killed while the confidence is handed over, just before the commit, or is put in place, just before OUT."""
     struck, is_over = threading.Event(), threading.Event()
 
     def mischief(store, method, path):
-        if "sure.vrt" in store.keys() and not is_over.is_set():
+        is_time = "sure.vrt" in store.keys() if is_committed else path.endswith("/handover.json") and method == "PUT"
+        if is_time and not is_over.is_set():
             struck.set()
             return "hang"
 
@@ -655,6 +657,7 @@ def test_the_next_leader_takes_no_plain_file_for_the_jobs_own(up, monkeypatch, o
         is_over.set()
         if role == "user":
             assert ending(cluster, job, node) == "failed" and (out / "map.npy").read_bytes() == b"the only copy"
+            assert ("sure.vrt" in store.keys()) == is_committed
             return
         assert ending(cluster, job, node) == "done"
         for seed in (2, 3):

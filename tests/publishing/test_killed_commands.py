@@ -69,7 +69,7 @@ def meddling(disk, night, **calls):
 
 
 @needs_strace
-@pytest.mark.known_bug("Q39")
+@pytest.mark.known_bug("Q39", fails_with="where False = exists()")
 def test_a_killed_writer_leaves_a_map_where_names_cannot_be_exchanged(disk, nights):
     disk.publish("map.tif", nights[0])
     subprocess.run(
@@ -86,7 +86,7 @@ def test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read(store, night
 
 
 @needs_strace
-@pytest.mark.known_bug("Q38", certain=False)
+@pytest.mark.known_bug("Q38", fails_with="assert {b'mine'} <=")
 def test_a_file_that_takes_the_name_at_the_last_moment_is_kept_with_only_plain_renames(disk, nights):
     disk.publish("map.tif", nights[0])
     command = meddling(disk, nights[1], renameat2="error=EINVAL", linkat="error=EPERM", statx="signal=STOP")

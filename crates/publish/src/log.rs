@@ -86,6 +86,8 @@ pub(crate) enum Event {
     Completion,
     /// The companions that it had [left out](State::awaits_companions) are in place.
     Companions,
+    /// OUT [is still free](State::needs_a_free_name).
+    Vacancy,
 }
 
 #[derive(Serialize, Deserialize)]

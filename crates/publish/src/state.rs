@@ -147,6 +147,10 @@ pub(crate) struct State {
     /// Whether its commit names [companions](crate::group) that nobody has yet found to be all in place.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_companions: bool,
+    /// Whether its install may begin only with a record that finds OUT still free. Companions may take long, and a user's
+    /// job must not move a file that has come meanwhile.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_a_free_name: bool,
     /// The version that the last install has replaced, if that was as we wrote it.
     pub previous: Option<Version>,
     /// Such versions before it that have yet to expire, the oldest first.
@@ -230,6 +234,7 @@ impl State {
         assert!(self.is_pending, "only a commit is installed");
         let earlier = self.spares().map(|(id, version)| (id, version.clone())).collect();
         let mut next = State { is_pending: false, replaced: None, previous: None, earlier, ..self.claimed() };
+        next.needs_a_free_name = false;
         next.uncompleted = self.uncompleted.saturating_add(1);
         match (displaced, &self.replaced) {
             (Displaced::Intact(kept), Some(old)) => next.previous = Some(Version { stamps: Some(kept), ..old.clone() }),

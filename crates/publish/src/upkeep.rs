@@ -6,10 +6,10 @@ use std::sync::Arc;
 use seamline_io::OutputError;
 use seamline_store::Place;
 
-use crate::files;
 use crate::log::{Event, Log};
 use crate::state::{Displaced, Folder, State, Version};
 use crate::storage::{Detail, Installed, Plan, each};
+use crate::{files, zarr};
 
 /// Who installs a version.
 #[derive(Clone, Copy, PartialEq)]
@@ -89,11 +89,30 @@ impl Log {
         Ok(each(self.storage.width(), folders, check)?.into_iter().flatten().next())
     }
 
+    /// Records that OUT is still free, or else that the pending version is lost. It gives the state after that number.
+    fn record_vacancy(&self, state: &State) -> io::Result<State> {
+        let found = self.storage.map(self.place(), Detail::Sizes)?;
+        // Chunks may have been placed there, by this writer or by a late one.
+        let appended = if files::essential(&found).any(|(suffix, _)| zarr::array_of(suffix).is_none()) {
+            self.append(Event::Install, State { awaits_companions: false, ..state.installed(None, Displaced::Nothing) })
+        } else {
+            self.append(Event::Vacancy, State { needs_a_free_name: false, ..state.claimed() })
+        };
+        Ok(appended?.unwrap_or_else(|other| other))
+    }
+
     /// The same for one who has the commit's plan, and has seen to its companions. Without a plan, it only records that
     /// the version is lost.
     pub(crate) fn install(&self, state: State, plan: Option<&Plan>, by: Installer) -> io::Result<State> {
         let version = state.current.clone().expect("there is a commit");
         let is_this = |state: &State| state.is_pending && state.version() == version.number;
+        let mut tail = state.clone();
+        while plan.is_some() && tail.needs_a_free_name && is_this(&tail) {
+            tail = self.record_vacancy(&tail)?;
+        }
+        if !is_this(&tail) {
+            return Ok(tail);
+        }
         let latest = || Ok(self.follow(state.at.number + 1, |_| {})?.unwrap_or_else(|| state.clone()));
         let is_pending = || latest().map(|state| is_this(&state));
         let install = || match plan {
@@ -120,7 +139,6 @@ impl Log {
             _ if files::has_map(&displaced) => Displaced::Unknown,
             _ => Displaced::Nothing,
         };
-        let mut tail = state.clone();
         while is_this(&tail) {
             let awaits_companions = state.awaits_companions && stamps.is_some();
             let next = State { awaits_companions, ..tail.installed(stamps.clone(), displaced()) };

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use seamline_io::OutputError;
 
-use super::{Contents, Draft, Objection, Part, Published};
+use super::{Contents, Draft, Objection, Part, Published, Rights};
 use crate::files::{self, Files};
 use crate::layout::SHARED;
 use crate::log::{Event, Log, Standing};
@@ -62,7 +62,10 @@ impl Draft {
                 prepared => prepared?,
             };
             let next = state.committed(self.claim.seen, version).expect("the claim is open, and nothing is pending");
-            let state = State { awaits_companions: !companions.is_empty(), ..next };
+            let awaits_companions = !companions.is_empty();
+            let is_a_users_new_name = self.terms.writer.rights != Rights::Any && !files::has_map(&plan.replaced);
+            let state =
+                State { awaits_companions, needs_a_free_name: awaits_companions && is_a_users_new_name, ..next };
             return Ok(Some(Proposal { state, plan: Plan { companions, ..plan }.into() }));
         }
     }

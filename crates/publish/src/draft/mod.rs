@@ -338,9 +338,10 @@ impl Draft {
             Standing::Committed | Standing::Published => Ok(false),
             Standing::Unseen => Err(OutputError::Unseen(self.log.place().to_string())),
             Standing::Overtaken(other) => Err(self.overtaken(other)),
-            Standing::Withdrawn => Err(self
-                .log
-                .failed(io::Error::new(io::ErrorKind::Interrupted, "it was cancelled, or its parts were removed"))),
+            Standing::Withdrawn => Err(self.log.failed(io::Error::new(
+                io::ErrorKind::Interrupted,
+                "it was cancelled, or its parts were removed, or another file has taken its name",
+            ))),
         }
     }
 

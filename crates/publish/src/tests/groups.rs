@@ -13,7 +13,7 @@ use super::versions::sites;
 use super::world::{Process, World};
 use crate::log::Event;
 use crate::storage::each;
-use crate::{Claim, Contents, Draft, Group, Kept, Standing, Terms};
+use crate::{Claim, Contents, Draft, Group, Kept, Rights, Standing, Terms, Writer};
 
 const OUTPUTS: usize = 4;
 
@@ -23,6 +23,8 @@ type Run = Vec<(usize, Claim)>;
 /// Some outputs in one folder.
 struct Folder {
     outputs: Vec<History>,
+    /// Those of every run.
+    terms: Terms,
     runs: Mutex<Vec<Run>>,
     /// A job that several nodes publish, and its answer.
     job: Mutex<Option<(Run, u64)>>,
@@ -37,16 +39,12 @@ fn publish(drafts: &[Draft], answer: u64) -> Result<(), OutputError> {
     Group::new(drafts).commit(&Vec::from_iter(&contents), &|_, _| Ok(())).map(drop)
 }
 
-fn terms() -> Terms {
-    Terms { overwrite: true, ..Terms::default() }
-}
-
 impl Folder {
     fn claim(&self, process: &Process, outputs: &[usize]) -> Result<Run, OutputError> {
         let (mut drafts, mut times) = (Vec::new(), Vec::new());
         for &output in outputs {
             let log = self.outputs[output].site.log_for(Some(process));
-            drafts.push(Draft::new(log.reread().map_err(|why| log.failed(why))?, terms()));
+            drafts.push(Draft::new(log.reread().map_err(|why| log.failed(why))?, self.terms.clone()));
             times.push(process.now());
         }
         let (now, seen) = (process.now(), Vec::from_iter(drafts.iter().map(|draft| draft.log.position())));
@@ -61,7 +59,7 @@ impl Folder {
 
     fn drafts(&self, run: &[(usize, Claim)], process: Option<&Process>) -> Vec<Draft> {
         let resume = |(output, claim): &(usize, Claim)| {
-            let mut draft = Draft::new(self.outputs[*output].site.log_for(process), terms());
+            let mut draft = Draft::new(self.outputs[*output].site.log_for(process), self.terms.clone());
             draft.resume(claim.clone());
             draft
         };
@@ -156,7 +154,12 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
     for output in outputs.iter().filter(|_| !seed.is_multiple_of(3)) {
         output.site.publish(0);
     }
-    let folder = Arc::new(Folder { outputs, runs: Mutex::default(), job: Mutex::default(), stopped: Mutex::default() });
+    // The names are free, and a user's jobs take them.
+    let is_a_user = seed.is_multiple_of(6) && names.iter().all(|name| !name.ends_with(".zarr") || !is_in_a_store);
+    let writer = is_a_user.then(|| Writer { user: Some("alice".into()), job: None, rights: Rights::Own });
+    let terms = Terms { writer: writer.unwrap_or_default(), overwrite: true };
+    let folder =
+        Arc::new(Folder { outputs, terms, runs: Mutex::default(), job: Mutex::default(), stopped: Mutex::default() });
 
     // The runs have the same outputs, or two maps share companions, or one's map is another's companion.
     let overlap = random.u8(..3);

@@ -60,7 +60,7 @@ Each output is held to all the checks of a single one. Besides, no companion is 
 | | Histories | Processes | Killed | Commits | Left for `versions` to finish |
 |---|---:|---:|---:|---:|---:|
 | In a store | 4,000 | 14,000 | 2,553 | 24,595 | 448 |
-| On a disk | 4,000 | 14,000 | 4,193 | 24,387 | 801 |
+| On a disk | 4,000 | 14,000 | 4,200 | 24,273 | 790 |
 
 They found no fault. To see that they can, we broke the code in three ways. An installer that skips the companions and a failed writer that discards them were both caught, in either storage. To claim the map first was not: that order only matters when two writers' claims interleave and a companion is left due as well.
 

@@ -3,6 +3,7 @@
 use serde_json::Value;
 
 use super::ArrayMetadata;
+use crate::Georef;
 
 /// The attributes that may hold a CRS: CF's and rioxarray's, GDAL's, GeoZarr's, and those that people write by hand.
 const POINTERS: [&str; 11] = [
@@ -41,6 +42,7 @@ fn as_text(crs: &Value) -> Result<Option<String>, String> {
         Value::String(text) if text.starts_with('{') => of_projjson(&text.parse().unwrap_or_default()).map(Some),
         Value::String(text) if !text.trim().is_empty() => {
             let code = BEFORE_A_CODE.iter().find_map(|prefix| text.strip_prefix(prefix)?.parse::<u32>().ok());
+            let code = code.or_else(|| Georef::code_behind(text).map(u32::from));
             Ok(Some(code.map_or_else(|| text.clone(), |code| format!("EPSG:{code}"))))
         }
         Value::Object(parts) if !parts.is_empty() => of_projjson(crs).map(Some),

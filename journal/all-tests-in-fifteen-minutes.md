@@ -23,7 +23,7 @@ No test was to be dropped, skipped or retried, and no fault test was to lose a l
 | One thread for OpenBLAS | 653 s | 9 s | The longest test of learning. The loads were 200 and 90, so this overstates it |
 | A test's copy of a bucket fetches only what has changed | 443, 385 and 228 s | 329, 114 and 74 s | The three longest tests of late writers, at the same two loads |
 | The seeds that catch the two rarest planted bugs | 35 minutes of CPU | One seed each, while those still catch them | All Rust tests took 85 minutes of CPU before |
-| No line tables for the Rust tests in CI | 5.8 GB | 1.6 GB, a little before the build's end | The size of `target/debug` |
+| No line tables for the Rust tests in CI | 5.8 GB | 2.3 GB | The size of `target/debug` |
 | The longest first | 40 workers were busy for 15 minutes, and then four tests for 9 more | | By arithmetic it removes those 9 |
 | `make try` | About 3 minutes from an edit to a test | 16 s for `protocol` or `raster`, and 21 s for `model` | Medians of three on an idle machine, with a test of the program and one of Python. The first build takes 266 s |
 

@@ -5,7 +5,7 @@ import traceback
 import pytest
 
 USAGE = (
-    "known_bug(*ids, fails_with): the test shows these open bugs, which the README lists. It must fail, and "
+    "known_bug(*ids, fails_with): the test shows these open bugs, which the manual lists. It must fail, and "
     "`fails_with` must be part of the error, or of the test's line that raised it."
 )
 
@@ -17,8 +17,13 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(items):
     for item in items:
         if mark := item.get_closest_marker("known_bug"):
-            strict = mark.kwargs.get("certain", True)
-            item.add_marker(pytest.mark.xfail(reason=f"known bug {', '.join(mark.args)}", strict=strict))
+            item.add_marker(pytest.mark.xfail(reason=f"known bug {', '.join(mark.args)}", strict=True))
+
+
+def pytest_runtest_setup(item):
+    mark = item.get_closest_marker("known_bug")
+    if mark and not (mark.kwargs.get("fails_with") and len(mark.kwargs) == 1):
+        pytest.fail(USAGE)
 
 
 def failure_of(item, error):

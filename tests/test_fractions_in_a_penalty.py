@@ -13,7 +13,7 @@ def exit_code(folder, penalty):
     return jobs.run("label", folder, "-o", folder / "labels.npy").returncode
 
 
-@pytest.mark.known_bug("M503")
+@pytest.mark.known_bug("M503", fails_with="assert 2 == 0")
 def test_a_penalty_may_be_a_fraction(tmp_path):
     assert exit_code(tmp_path, 0.5) == 0
 

@@ -31,7 +31,15 @@ def test_the_order_has_every_test_once_and_starts_the_longest_at_once():
         assert not long or max(long, key=seconds.get) in firsts
 
 
-MARK = "@pytest.mark." + 'known_bug("X", fails_with="the sum")'
+MARK = "@pytest.mark.known_bug"
+
+
+def outcome_in(folder, *flags):
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "known_bugs", *flags]
+    ran = subprocess.run(command, cwd=folder, env=os.environ | {"PYTHONPATH": str(TESTS)}, capture_output=True)
+    outcome = ran.stdout.decode().splitlines()[-1].partition(" in ")[0]
+    assert (ran.returncode == 0) == (outcome == "1 xfailed")
+    return outcome
 
 
 @pytest.mark.parametrize(
@@ -45,13 +53,16 @@ MARK = "@pytest.mark." + 'known_bug("X", fails_with="the sum")'
     ],
 )
 def test_a_known_bug_must_fail_as_its_mark_says(tmp_path, fixture, body, outcome):
-    test = f"import pytest, time\n@pytest.fixture\ndef rig():\n {fixture}\n{MARK}\ndef test(rig):\n {body}\n"
-    (tmp_path / "test_bug.py").write_text(test)
-    limit = ["--timeout=1"] if "sleep" in body else []
-    command = [sys.executable, "-m", "pytest", "-q", "-p", "known_bugs", *limit]
-    ran = subprocess.run(command, cwd=tmp_path, env=os.environ | {"PYTHONPATH": str(TESTS)}, capture_output=True)
-    assert ran.stdout.decode().splitlines()[-1].startswith(f"{outcome} in")
-    assert (ran.returncode == 0) == (outcome == "1 xfailed")
+    test = f"{MARK}('X', fails_with='the sum')\ndef test(rig):\n {body}\n"
+    (tmp_path / "test_bug.py").write_text(f"import pytest, time\n@pytest.fixture\ndef rig():\n {fixture}\n{test}")
+    limit = ["--timeout=1", "--override-ini=timeout_func_only=true"] if "sleep" in body else []
+    assert outcome_in(tmp_path, *limit) == outcome
+
+
+@pytest.mark.parametrize("arguments", ["", ", fails_with=''", ", fails_with='assert', certain=False"])
+def test_a_mark_that_names_no_certain_failure_is_an_error(tmp_path, arguments):
+    (tmp_path / "test_bug.py").write_text(f"import pytest\n{MARK}('X'{arguments})\ndef test():\n assert False\n")
+    assert outcome_in(tmp_path) == "1 error"
 
 
 def test_a_rust_test_that_hangs_is_named(tmp_path):

@@ -57,5 +57,5 @@ With the whole rate, the listing was done after about 16 s on an overloaded mach
 
 ## What is left
 
-- With `--weights`, and for `--pins`, a window still pins the whole raster.
+- For `--pins`, a window still pins the whole raster. [A later page](manifests-that-keep-sums.md) has what became of very large inputs.
 - A submission opens its model five times in a row, at a round trip each.

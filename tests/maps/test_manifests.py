@@ -86,6 +86,20 @@ def test_a_window_of_a_vrt_needs_no_file_that_is_far_away(tmp_path):
     assert run("label", vrt, *rasters.LOGITS, "--dry-run").returncode == 2
 
 
+def test_a_window_under_weights_pins_only_its_surroundings(bucket, tmp_path):
+    truth, logits = rasters.speckled(1, 8, 8 * 1100)
+    scene = rasters.write(tmp_path / "scene.tif", logits[:, :, :800])
+    annotations = "--annotations", rasters.write(tmp_path / "truth.tif", truth[None, :, :800])
+    succeed("learn", scene, *annotations, "--scores", "logits", "--max-rounds", 3, "-o", tmp_path / "weights.json")
+    zarr.create_array(tmp_path / "w.zarr", data=logits, chunks=(5, 8, 8), zarr_format=2)
+    bucket.upload(tmp_path / "w.zarr")
+    listings, options = [], ("--weights", tmp_path / "weights.json", "--window", "0,4000,8x64", "--trust-input")
+    bucket.meddle = lambda request: listings.extend([request.query.get("prefix")] * ("list-type" in request.query))
+    succeed("label", "s3://bucket/w.zarr", *options, "-o", tmp_path / "map.npy", env=bucket.env)
+    twin = rasters.write(tmp_path / "twin.tif", logits)
+    assert (np.load(tmp_path / "map.npy") == jobs.label(twin, *options).labels).all() and "w.zarr/" not in listings
+
+
 def test_the_sidecars_of_many_files_are_found_by_one_listing(bucket, tmp_path):
     rasters.write_mosaic(tmp_path / "a.vrt", rasters.speckled(1, 8, 16 * 40)[1], [], range(16, 640, 16))
     names = "".join(f'<PAMRasterBand band="{band}"><Scale>2</Scale></PAMRasterBand>' for band in range(1, 6))

@@ -4,6 +4,8 @@
 //! raster and named by the hash of its content. A small manifest travels in the job's description. The parts of a larger
 //! one are blobs, of which each node fetches those that it reads.
 //!
+//! The parts of a very large Zarr have only sums of its files' versions, which each reader checks by a listing of its own.
+//!
 //! So two manifests of one raster can be compared by region: where their parts have the same name, nothing has changed.
 //! All fields are tagged.
 

@@ -123,11 +123,15 @@ impl ImageFile {
     }
 
     fn describe(place: &Place) -> Result<ImageFile, InputError> {
+        ImageFile::describe_for(place, &|_| None)
+    }
+
+    fn describe_for(place: &Place, window: crate::Window) -> Result<ImageFile, InputError> {
         match place {
             Place::Path(path) if path.extension().is_some_and(|ending| ending == "npy") => {
                 ArrayFile::describe(path).map(ImageFile::Array)
             }
-            _ => Ok(ImageFile::Raster(Raster::describe(&place.to_string())?.into())),
+            _ => Ok(ImageFile::Raster(Raster::describe_for(&place.to_string(), window)?.into())),
         }
     }
 
@@ -227,12 +231,18 @@ impl FeatureFiles {
     }
 
     /// Checks a raster of features, or a folder with `features` and perhaps `guide`. A guide that is named comes first.
-    pub fn describe(name: &str, guide: Option<&str>, reading: FeatureReading) -> Result<FeatureFiles, InputError> {
+    /// Of a raster that is named, only the files around the `window` are pinned.
+    pub fn describe(
+        name: &str,
+        guide: Option<&str>,
+        reading: FeatureReading,
+        window: crate::Window,
+    ) -> Result<FeatureFiles, InputError> {
         let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
         let place = parse(name)?;
-        let mut guide = guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?;
+        let mut guide = guide.map(|name| ImageFile::describe_for(&parse(name)?, window)).transpose()?;
         if crate::is_raster(name) {
-            return FeatureFiles::new(ImageFile::describe(&place)?, guide, reading, Scrutiny::Alone);
+            return FeatureFiles::new(ImageFile::describe_for(&place, window)?, guide, reading, Scrutiny::Alone);
         }
         let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
         let folder = parse(&seamline_io::full_path(name, fix)?)?;

@@ -11,11 +11,12 @@ use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
-use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, ObjectMeta, RetryConfig};
 use reqwest::header::{self, CONTENT_LENGTH};
 use reqwest::{Method, StatusCode};
 
 use crate::aws::ProfileKeys;
+use crate::pages::take_objects;
 use crate::regions::Region;
 use crate::stray_keys::with_strays_as_folders;
 use crate::wire::Wire;
@@ -47,6 +48,9 @@ tokio::task_local! {
 
     /// Has the task's writes fail with [`NoRoom`], where they would wait for room.
     pub static UNLESS_FULL: ();
+
+    /// Takes the objects on the task's page of a listing, if they can be [read quickly](take_objects).
+    pub static LISTED: Arc<Mutex<Vec<ObjectMeta>>>;
 
     /// Takes the body of the task's last answer, of which `object_store` tells too little.
     pub static ANSWER: Arc<Mutex<Vec<u8>>>;
@@ -323,6 +327,11 @@ impl Connector {
         } else if is_listing && head.status.is_success() && !is_a_listing(&body) {
             head.status = TO_RETRY;
         } else if is_listing {
+            let _ = LISTED.try_with(|listed| {
+                let (objects, rest) = (!is_azure).then(|| take_objects(&body)).flatten().unzip();
+                *listed.lock().unwrap() = objects.unwrap_or_default();
+                rest.into_iter().for_each(|rest| body = rest);
+            });
             body = with_strays_as_folders(body, is_azure);
         } else if batch.is_some_and(|batch| blames_another_key(&batch, &body)) {
             let why = io::Error::other("the store has failed to delete an object that it was not asked to");

@@ -5,12 +5,13 @@
 //! of another proof can take the place of one of them.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_grid_labeling::{Fingerprint, LabelConfig, ProofAssembler, SeamProver, Section, Total};
 use seamline_io::OutputError;
+use seamline_io::pulse::{self, Pulse};
 use seamline_model::report::{Digest, Status};
 use seamline_model::{Label, Rect, Shape, TileId, Tiling};
 use seamline_publish::{Area, Contents, Parent, Part};
@@ -68,21 +69,33 @@ pub(crate) struct Index {
 }
 
 /// The [layers](Index::layers) of a model, which a thread finds while the map is made.
-pub(crate) struct Inventory(mpsc::Receiver<Vec<InputLayer>>);
+pub(crate) struct Inventory {
+    layers: mpsc::Receiver<Vec<InputLayer>>,
+    pulse: Pulse,
+}
 
 impl Inventory {
     pub fn begin(model: Model, cell: usize) -> Inventory {
-        let (sender, layers) = mpsc::channel();
-        let _ = std::thread::Builder::new()
-            .name("inventory".into())
-            .spawn(move || model.layers(cell).map(|it| sender.send(it)));
-        Inventory(layers)
+        let ((sender, layers), pulse) = (mpsc::channel(), Pulse::default());
+        let its_pulse = pulse.clone();
+        let find = move || its_pulse.during(|| model.layers(cell)).map(|layers| sender.send(layers));
+        let _ = std::thread::Builder::new().name("inventory".into()).spawn(find);
+        Inventory { layers, pulse }
     }
 
-    /// An input that hangs must not hold up the map. Without them the next update has to read all of it, and is as right.
+    /// Waits for as long as the input answers. One that hangs must not hold up the map: the next update then says that it
+    /// reads all of the input, and is as right.
     fn wait(self) -> Option<Vec<InputLayer>> {
-        const WAIT_MAX: Duration = Duration::from_secs(10);
-        seamline_io::pulse::excused(|| self.0.recv_timeout(WAIT_MAX)).ok()
+        const SILENCE_MAX: Duration = Duration::from_secs(10);
+        pulse::excused(|| {
+            self.pulse.take();
+            loop {
+                match self.layers.recv_timeout(SILENCE_MAX) {
+                    Err(RecvTimeoutError::Timeout) if self.pulse.take() => {}
+                    outcome => return outcome.ok(),
+                }
+            }
+        })
     }
 }
 

@@ -43,6 +43,8 @@ pub struct Planned {
     pub is_outdated: bool,
     /// Whether the inputs are known to be those of the parent.
     pub has_same_inputs: bool,
+    /// Whether the parent's proof lacks the versions of its inputs, so that every tile is read.
+    pub lacks_versions: bool,
 }
 
 /// The parent's proof, as far as it has been read.
@@ -134,7 +136,14 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
     // The release that has brought this mark has also let the classes' codes count in a report's digest.
     settings.extend((!index.keeps_masks).then(|| (PARENT_DIGEST.into(), reported.to_string().into())));
-    Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated, has_same_inputs: suspects.is_empty() })
+    Ok(Planned {
+        settings,
+        blobs: batches.concat(),
+        undone_pins,
+        is_outdated,
+        has_same_inputs: suspects.is_empty(),
+        lacks_versions: index.layers.is_none(),
+    })
 }
 
 fn is_in_bytes(grid: &dyn Grid) -> Result<bool, InputError> {

@@ -4,26 +4,31 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::Scope;
 
 use object_store::ObjectMeta;
 use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path as Key;
-use seamline_io::access;
+use seamline_io::{access, memory};
 use seamline_model::InputError;
 
-use super::remote::Remote;
+use super::remote::{Remote, explain};
 use super::store::connect_for_pages;
 use super::versionless::check_listed;
 use super::{ListedFile, Place, Stamp, Visits, moment};
 use crate::threads::Context;
+use crate::transport::LISTED;
 
-/// A range is cut again while fewer than so many are being listed.
-const RANGES_WANTED: usize = 64;
+/// A range is cut again while fewer than so many are being listed, as far as there is memory. At 100 ms a page, two
+/// listings of the most then reach S3's limit on requests.
+const RANGES_WANTED: RangeInclusive<usize> = 64..=256;
+const RANGE_BYTES: u64 = 2 << 20;
+const RANGES_FOR_A_THREAD: usize = 32;
 
 /// A shorter page does not show how the names run.
 const TELLING_NAMES_MIN: usize = 100;
@@ -37,13 +42,31 @@ const BATCH: usize = 1000;
 /// Takes some of the files of a listing. It is called from many threads, in no order.
 pub type Visit<'a, T, E> = &'a (dyn Fn(Vec<T>) -> Result<(), E> + Sync);
 
+/// The keys that come `after` one, up to a `last` one.
+#[derive(Clone)]
+struct KeyRange {
+    after: Option<String>,
+    last: Option<String>,
+    may_cut: bool,
+    is_sorted: bool,
+    /// The listing ends when no range holds one.
+    arrivals: mpsc::Sender<Arrival>,
+}
+
+type Arrival = (KeyRange, object_store::Result<PaginatedListResult>);
+
 struct Listing<'a, E> {
     remote: &'a Remote,
     prefix: String,
     is_recursive: bool,
     visit: Visit<'a, ObjectMeta, E>,
     context: Context,
+    /// Those that have been begun and have not ended.
     ranges: AtomicUsize,
+    ranges_wanted: usize,
+    /// The threads that take pages beside the caller's. No thread waits for any one request.
+    helpers: AtomicUsize,
+    arrivals: Mutex<mpsc::Receiver<Arrival>>,
     /// Those that it has not entered. Two ranges may find the same.
     folders: Mutex<BTreeSet<Key>>,
     /// Of the store, or of a visit.
@@ -53,6 +76,16 @@ struct Listing<'a, E> {
 impl Place {
     /// Visits all files under this folder whose paths from there begin with `start`. A web server cannot be listed.
     pub fn list(&self, start: &str, visit: Visit<ListedFile, InputError>) -> Result<(), InputError> {
+        self.list_around(start, None, visit)
+    }
+
+    /// The same, but it may leave out paths that sort before the first of two `names` or after the second.
+    pub fn list_around(
+        &self,
+        start: &str,
+        names: Option<[String; 2]>,
+        visit: Visit<ListedFile, InputError>,
+    ) -> Result<(), InputError> {
         let unreadable = |why| self.unreadable(why);
         match self {
             Place::Path(path) => {
@@ -66,8 +99,8 @@ impl Place {
             }
             Place::Url(url) => {
                 let remote = Remote::to_read(url).map_err(unreadable)?;
-                let visit = |page: Vec<ObjectMeta>| visit(page.iter().map(|it| remote.listed(it)).collect());
-                remote.list(start, true, &visit).map_err(unreadable)?
+                let visit = |page: Vec<ObjectMeta>| visit(page.into_iter().map(|it| remote.listed(&it)).collect());
+                remote.list_with_folders(start, names, true, &visit).map_err(unreadable)?.map(drop)
             }
         }
     }
@@ -126,7 +159,7 @@ impl Remote {
         is_recursive: bool,
         visit: Visit<ObjectMeta, E>,
     ) -> io::Result<Result<(), E>> {
-        self.list_with_folders(start, is_recursive, visit).map(|visited| visited.map(drop))
+        self.list_with_folders(start, None, is_recursive, visit).map(|visited| visited.map(drop))
     }
 
     /// The names of the objects and the folders in this one.
@@ -135,7 +168,7 @@ impl Remote {
             return Err(io::Error::other("a web server cannot be listed; name the files in a .txt, one a line"));
         }
         let objects = Mutex::new(BTreeSet::new());
-        let folders = self.list_with_folders("", false, &|page| {
+        let folders = self.list_with_folders("", None, false, &|page| {
             objects.lock().unwrap().extend(page.into_iter().map(|it| it.location));
             Ok::<_, io::Error>(())
         })??;
@@ -146,15 +179,41 @@ impl Remote {
     fn list_with_folders<E: Send>(
         &self,
         start: &str,
+        names: Option<[String; 2]>,
         is_recursive: bool,
         visit: Visit<ObjectMeta, E>,
     ) -> io::Result<Result<BTreeSet<Key>, E>> {
-        let (prefix, context, (folders, failure)) = (self.folder() + start, Context::here(), Default::default());
-        let listing =
-            Listing { remote: self, prefix, is_recursive, visit, context, ranges: 1.into(), folders, failure };
-        std::thread::scope(|scope| listing.run(scope, None, None));
-        let folders = listing.folders.into_inner().unwrap();
-        listing.failure.into_inner().unwrap().map_or(Ok(Ok(folders)), |failure| failure.map(Err))
+        let (sender, arrivals) = mpsc::channel();
+        let affordable = (memory::allowance() / RANGE_BYTES) as usize;
+        let listing = Listing {
+            remote: self,
+            prefix: self.folder() + start,
+            is_recursive,
+            visit,
+            context: Context::here(),
+            ranges: 0.into(),
+            ranges_wanted: affordable.clamp(*RANGES_WANTED.start(), *RANGES_WANTED.end()),
+            helpers: 0.into(),
+            arrivals: arrivals.into(),
+            folders: Mutex::default(),
+            failure: Mutex::default(),
+        };
+        let may_cut = self.lists_in_order();
+        let bounds = names.filter(|_| may_cut).map(|names| names.map(|name| self.folder() + &name));
+        let (after, last) = bounds.map(|[first, last]| (just_before(first), last)).unzip();
+        listing.ask(KeyRange { after, last, may_cut, is_sorted: true, arrivals: sender }, None)?;
+        std::thread::scope(|scope| listing.work(scope));
+        match listing.failure.into_inner().unwrap() {
+            Some(failure) => failure.map(Err),
+            // A request has panicked.
+            None if listing.ranges.into_inner() > 0 => Err(io::Error::other("the store's answer made no sense")),
+            None => Ok(Ok(listing.folders.into_inner().unwrap())),
+        }
+    }
+
+    /// Azure does not keep to the order of the names in every kind of account, nor do S3's directory buckets.
+    fn lists_in_order(&self) -> bool {
+        !self.site.starts_with("az:") && !self.site.ends_with("--x-s3")
     }
 
     /// How the keys under it begin.
@@ -169,63 +228,82 @@ impl Remote {
 }
 
 impl<E: Send> Listing<'_, E> {
-    fn run<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, after: Option<String>, last: Option<String>) {
-        if let Some(failure) = self.list(scope, after, last).map(Result::err).transpose() {
-            self.failure.lock().unwrap().get_or_insert(failure);
+    /// Takes pages as they arrive, until no more are on their way.
+    fn work<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) {
+        loop {
+            let Ok((range, page)) = self.arrivals.lock().unwrap().recv() else { return };
+            let taken = page.map_err(explain).and_then(|page| self.take(scope, range, page));
+            if let Some(failure) = taken.map(Result::err).transpose() {
+                self.failure.lock().unwrap().get_or_insert(failure);
+            }
         }
-        self.ranges.fetch_sub(1, SeqCst);
     }
 
-    /// Lists the keys that come `after` one, up to a `last` one.
-    fn list<'scope>(
+    /// Asks for what follows a page, and visits its objects.
+    fn take<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
-        after: Option<String>,
-        mut last: Option<String>,
+        mut range: KeyRange,
+        PaginatedListResult { result, page_token }: PaginatedListResult,
     ) -> io::Result<Result<(), E>> {
-        // Azure does not keep to the order of the names in every kind of account.
-        let mut may_cut = !self.remote.site.starts_with("az:");
-        let mut page_token = None;
-        while self.failure.lock().unwrap().is_none() {
-            let offset = after.clone().filter(|_| page_token.is_none());
-            let PaginatedListResult { result, page_token: next } = self.page(offset, page_token)?;
-            self.folders.lock().unwrap().extend(result.common_prefixes);
-            let (mut objects, key) = (result.objects, |it: &ObjectMeta| it.location.to_string());
-            let is_after = |it: &ObjectMeta| after.as_deref().is_none_or(|after| it.location.as_ref() > after);
-            let is_beyond = |it: &ObjectMeta| last.as_deref().is_some_and(|last| it.location.as_ref() > last);
-            page_token = next.filter(|_| !objects.last().is_some_and(is_beyond));
-            may_cut &=
-                objects.iter().all(is_after) && objects.is_sorted_by(|a, b| a.location.as_ref() < b.location.as_ref());
-            objects.retain(|it| is_after(it) && !is_beyond(it));
-            if may_cut && page_token.is_some() && objects.len() >= TELLING_NAMES_MIN {
-                let cuts = cuts(&key(&objects[0]), &key(&objects[objects.len() - 1]), self.prefix.len());
-                for cut in
-                    cuts.into_iter().filter(|cut| last.as_ref().is_none_or(|last| cut < last)).collect::<Vec<_>>()
-                {
-                    if self.ranges.load(SeqCst) >= RANGES_WANTED {
-                        break;
+        if self.failure.lock().unwrap().is_some() {
+            return Ok(Ok(()));
+        }
+        self.folders.lock().unwrap().extend(result.common_prefixes);
+        let mut objects = result.objects;
+        let is_after = |file: &ObjectMeta| range.after.as_deref().is_none_or(|after| file.location.as_ref() > after);
+        let is_beyond = |file: &ObjectMeta| range.last.as_deref().is_some_and(|last| file.location.as_ref() > last);
+        range.is_sorted &= objects.is_sorted_by(|a, b| a.location.as_ref() < b.location.as_ref());
+        let page_token = page_token.filter(|_| !(range.is_sorted && objects.last().is_some_and(is_beyond)));
+        range.may_cut &= range.is_sorted && objects.iter().all(is_after);
+        objects.retain(|file| is_after(file) && !is_beyond(file));
+        if page_token.is_none() {
+            self.ranges.fetch_sub(1, SeqCst);
+            return Ok((self.visit)(objects));
+        }
+        if range.may_cut && objects.len() >= TELLING_NAMES_MIN {
+            let [first, last] = [0, objects.len() - 1].map(|place| objects[place].location.as_ref());
+            for cut in cuts(first, last, self.prefix.len()) {
+                if self.ranges.load(SeqCst) >= self.ranges_wanted {
+                    break;
+                } else if range.last.as_ref().is_none_or(|last| cut < *last) {
+                    let last = range.last.replace(cut.clone());
+                    self.ask(KeyRange { after: Some(cut), last, ..range.clone() }, None)?;
+                    if self.ranges.load(SeqCst) / RANGES_FOR_A_THREAD > self.helpers.load(SeqCst) {
+                        self.helpers.fetch_add(1, SeqCst);
+                        scope.spawn(|| self.context.during(|| self.work(scope)));
                     }
-                    self.ranges.fetch_add(1, SeqCst);
-                    let rest = last.replace(cut.clone());
-                    scope.spawn(move || self.context.during(|| self.run(scope, Some(cut), rest)));
                 }
             }
-            if let Err(refusal) = (self.visit)(objects) {
-                return Ok(Err(refusal));
-            } else if page_token.is_none() {
-                break;
-            }
         }
-        Ok(Ok(()))
+        self.ask(range, page_token)?;
+        Ok((self.visit)(objects))
     }
 
-    fn page(&self, offset: Option<String>, page_token: Option<String>) -> io::Result<PaginatedListResult> {
+    /// Asks for a page of a range. Without a token it is the first.
+    fn ask(&self, range: KeyRange, page_token: Option<String>) -> io::Result<()> {
+        self.ranges.fetch_add(page_token.is_none().into(), SeqCst);
         let (store, prefix) =
             (connect_for_pages(&self.remote.site)?, Some(self.prefix.clone()).filter(|it| !it.is_empty()));
         let delimiter = (!self.is_recursive).then_some("/".into());
+        let offset = range.after.clone().filter(|_| page_token.is_none());
         let options = PaginatedListOptions { offset, page_token, delimiter, ..PaginatedListOptions::default() };
-        self.remote.run(|_| async move { store.list_paginated(prefix.as_deref(), options).await })
+        let request = async move {
+            let listed = Arc::default();
+            let mut page = LISTED.scope(Arc::clone(&listed), store.list_paginated(prefix.as_deref(), options)).await;
+            if let Ok(page) = &mut page {
+                page.result.objects.append(&mut listed.lock().unwrap());
+            }
+            Ok(range.arrivals.clone().send((range, page)).is_ok())
+        };
+        self.remote.start(|_| request).map(drop)
     }
+}
+
+/// A key that sorts before this one, with few others between the two.
+fn just_before(mut key: String) -> String {
+    key.pop();
+    key
 }
 
 /// Names at which to cut what follows a page, the last first. Each counts up a digit that all names on the page share, so

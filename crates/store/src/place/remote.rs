@@ -110,7 +110,7 @@ impl Remote {
         self.start(requests)?.wait()
     }
 
-    fn start<T: Send + 'static, F>(&self, requests: impl FnOnce(Remote) -> F) -> io::Result<Pending<T>>
+    pub fn start<T: Send + 'static, F>(&self, requests: impl FnOnce(Remote) -> F) -> io::Result<Pending<T>>
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
@@ -260,7 +260,7 @@ pub(super) async fn describe(store: &dyn ObjectStore, key: &Key) -> object_store
 }
 
 /// A store's complaint may quote the key's name, the session's token and the signature, so only its code is kept.
-fn explain(error: object_store::Error) -> io::Error {
+pub(super) fn explain(error: object_store::Error) -> io::Error {
     use object_store::Error::*;
     let mut text = error.to_string();
     if let Some(body) = text.find('<') {

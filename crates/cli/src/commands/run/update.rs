@@ -101,6 +101,9 @@ pub(super) fn warn_of(planned: &Planned, frontend: &mut impl Frontend) {
             first.left
         ));
     }
+    if planned.lacks_versions && !planned.is_outdated {
+        frontend.notes()("the map does not record the versions of its input's files, so all of the input is read");
+    }
     if planned.is_outdated {
         frontend
             .warn("the input's fractions are now rounded in another way than the map's, so every tile is solved again");

@@ -6,7 +6,7 @@ use seamline_model::InputError;
 use seamline_store::Place;
 use serde::Deserialize;
 
-use super::pinned::Census;
+use super::census::Census;
 use super::surroundings;
 
 const PLAN_FILE: &str = "predict.json";

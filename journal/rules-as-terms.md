@@ -4,7 +4,7 @@
 **The problem.** Users could not say that a class is rare, that roads are thin, that two classes never touch, or that little changes in a year. Each is now a grid around the model's own, so jobs without them run no new code.
 
 ## Pixels
-A bias and a change cost are added to the planes as floats. Bytes could not hold them, so with many classes a job loses the saving of its absent planes. With five it cost nothing measurable.
+A bias and a change cost are added to the planes as floats. Bytes could not hold them, so with many classes a job loses the saving of its absent planes. With five it cost nothing measurable. They have since moved [beside the bytes](one-form-of-scores.md).
 
 An area of interest could have been a mask inside the raster readers. Learned features would then lose their surroundings at the outline, so it cuts the finished planes instead. For plain scores the reports equal those of a raster without data outside, bit for bit.
 

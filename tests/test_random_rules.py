@@ -50,7 +50,7 @@ def random_scene(rng, folder):
     holes = blob(rng, shape) & (rng.random() < 0.3)
     biases, penalty = random_legend(rng, folder, classes, smoothing)
     scores, pins, guide = scores + biases, np.full(shape, 255), np.zeros(shape)
-    scores[holes], is_given, lacks_scores = 0, np.zeros(shape, bool), holes
+    scores[holes], is_given, lacks_scores = biases, np.zeros(shape, bool), holes
     model = rasters.write(folder / "scores.tif", values, mask=~holes if holes.any() else None, photometric="minisblack")
     options = ["--scores", "probabilities" if kind == "bytes" else "logits", "--smoothing", smoothing]
     options += ["--legend", folder / "legend.json", "--trust-input"]
@@ -58,18 +58,18 @@ def random_scene(rng, folder):
     def give(flag, band):
         options.extend([f"--{flag}", rasters.write(folder / f"{flag}.tif", band)])
 
+    before, cost = np.full(shape, 255), 0
     if rng.random() < 0.4:
         before, cost = np.where(blob(rng, shape), np.roll(truth, 5, 1), 255), rng.choice([0.3, 2, 30])
         is_given |= before != 255
-        scores -= np.where(holes, 1, cost)[..., None] * (
-            (before[..., None] != np.arange(classes)) & (before[..., None] != 255)
-        )
         give("previous", np.uint8(np.minimum(before.astype(int) + FIRST_CODE, 255)))
         options += ["--change-cost", cost]
     if rng.random() < 0.4:
         pins = np.where(rng.random(shape) < 0.004, rng.integers(classes, size=shape), 255)
         give("pins", np.uint8(np.minimum(pins + FIRST_CODE, 255)))
-    scores[holes & (pins != 255)], holes = 0, holes & ~is_given & (pins == 255)
+    costs = np.where(holes & (pins == 255), 1 + biases.max() - biases[before % classes], cost)
+    scores -= costs[..., None] * ((before[..., None] != np.arange(classes)) & (before[..., None] != 255))
+    holes = holes & ~is_given & (pins == 255)
     if rng.random() < 0.4:
         is_inside = blob(rng, shape) | blob(rng, shape)
         give("aoi", np.uint8(is_inside))

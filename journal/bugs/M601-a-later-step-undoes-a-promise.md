@@ -32,4 +32,4 @@ An update counts only the stuck patches in the tiles that take part. A count for
 |---|---|
 | Scores of 0 with the usual edges and change cost | At the defaults with a guide, a flat cloud has edges of 5 nats against a change cost of 0.5. By arithmetic that erases everything narrower than 20 pixels, and any bias above 0.5 takes the whole cloud |
 | The earlier class is held, as a pin is | An earlier map could then force a forbidden contact |
-| **No edges, no bias, and 1 nat for another class** | The earlier map shows as it was. Only `never_beside` adds edges, of the weakest strength |
+| **No edges, and a lead of 1 nat for the earlier class, whatever the biases** | The earlier map shows as it was. Only `never_beside` adds edges, of the weakest strength |

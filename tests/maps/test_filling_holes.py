@@ -24,13 +24,14 @@ def before(in_a_new_folder):
     return truth
 
 
-@pytest.mark.parametrize("flag, confidence", [("--pins", 1), ("--previous", 1 / 5)])
-def test_a_cloud_is_filled_whatever_the_smoothing_and_the_bias(before, flag, confidence):
+@pytest.mark.parametrize("flag", ["--pins", "--previous"])
+def test_a_cloud_is_filled_whatever_the_smoothing_and_the_bias(before, flag):
     with open("legend.json", "w") as file:
         json.dump({"classes": [{"name": f"c{label}", "bias": 3 * (label == 2)} for label in range(5)]}, file)
     options = "--scores", "logits", "--smoothing", 5, "--legend", "legend.json", "--confidence", "sure.tif"
     rasters.run("label", "logits.tif", *options, flag, "before.tif", "-o", "map.tif")
     assert (rasters.read("map.tif") == before)[CLOUD].all()
+    confidence = 1 if flag == "--pins" else np.exp(3.0 * (before == 2)) / (np.exp(3) + 4)
     wanted = np.where(before == 255, np.nan, confidence)[CLOUD]
     assert rasters.read("sure.tif")[CLOUD] == pytest.approx(wanted, abs=2e-4, nan_ok=True)
 

@@ -101,8 +101,9 @@ class Inputs:
         if self.kind in ("floats", "bytes"):
             scores = np.log(np.maximum(scores, 0.25) if self.kind == "bytes" else scores)
         has_changed = (previous != NONE) & (previous != np.arange(self.classes)[:, None, None])
-        filled = 0.0 - (has_changed & (self.layers["pins"] == NONE))
-        scores = np.where(holes, filled, scores + self.biases[:, None, None] - self.change_cost * has_changed)
+        lead = 1 + self.biases.max() - self.biases[previous % self.classes]
+        change_costs = np.where(holes & (self.layers["pins"] == NONE), lead, self.change_cost)
+        scores = np.where(holes, 0, scores) + self.biases[:, None, None] - change_costs * has_changed
         own = np.take_along_axis(scores, labels[None] % self.classes, 0)[0]
         own = np.where(np.isinf(own), scores.max(0), own)
         first, second = pairs(labels)

@@ -106,7 +106,8 @@ def test_the_bound_and_the_score_hold_for_borders_under_a_guide(apart):
 @pytest.mark.parametrize("goal", ["label", "marginals"])
 def test_a_bias_on_bytes_is_one_on_their_logarithms(goal):
     values = np.uint8(254 * rasters.softmax(rasters.speckled(3, 50, 70, classes=4)[1]) + 1)
-    pins = "--pins", rasters.write("pins.tif", np.uint8(255 - 254 * np.eye(50, 70)))
+    # A pin that fills a hole would get the bias, which the twin has only in its logits.
+    pins = "--pins", rasters.write("pins.tif", np.uint8(255 - 254 * np.eye(50, 70) * disc(50, 70)))
     rasters.write(
         "twin.tif", np.float32(np.log(np.float64(values)) + np.reshape([0, 1.25, 0, 0], (4, 1, 1))), mask=disc(50, 70)
     )

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Add, Sub};
 
 use bytes::Bytes;
-use seamline_model::{Grid, InputError, Label, Patch, Rect, Remainders, Shape, TileId};
+use seamline_model::{Grid, InputError, Label, Planes, Rect, Remainders, Shape, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -296,7 +296,7 @@ impl Grid for Edges {
         false
     }
 
-    fn read(&self, _: Rect, _: &mut Patch) -> Result<(), InputError> {
+    fn planes(&self, _: Rect, _: &mut Planes) -> Result<(), InputError> {
         unreachable!("a seam is evaluated without its pixels")
     }
 }

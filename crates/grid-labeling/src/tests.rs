@@ -353,6 +353,10 @@ impl Grid for Bay {
         false
     }
 
+    fn planes(&self, rect: Rect, planes: &mut seamline_model::Planes) -> Result<(), InputError> {
+        planes.read_from(self, rect)
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let places = |rows: usize, columns: usize| {
             (rect.top..).take(rows).flat_map(move |y| (rect.left..).take(columns).map(move |x| (y, x)))

@@ -52,6 +52,10 @@ impl Grid for Fog {
         true
     }
 
+    fn planes(&self, rect: Rect, planes: &mut seamline_model::Planes) -> Result<(), InputError> {
+        planes.read_from(self, rect)
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let Shape { height, width, labels } = self.shape;
         let places = |rows: usize, columns: usize| {

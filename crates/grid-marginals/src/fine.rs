@@ -2,8 +2,9 @@
 //!
 //! Under strong edges many pixels move as one, and its belief depends on the sum of their costs. In a flat area each is
 //! rounded the same way, so an error of less than a step is multiplied by their number. Such a job reads the
-//! [costs](Grid::costs) as floats, and takes from the rounded scores only what pins and holes have changed.
+//! [costs](exact_costs) as floats, and takes from the rounded scores only what pins and holes have changed.
 
+use seamline_model::planes::exact_costs;
 use seamline_model::{Grid, InputError, MARKED, Rect, TOP, math, power_of_two};
 
 use crate::config::is_chain;
@@ -32,10 +33,10 @@ pub(crate) fn cost_max(grid: &dyn Grid) -> f64 {
     f64::from(grid.strength_max()) * f64::from(penalty_max)
 }
 
-/// A rectangle's [costs](Grid::costs), rounded down so that a bound stays true.
+/// A rectangle's [costs](exact_costs), rounded down so that a bound stays true.
 pub fn fine_costs(grid: &dyn Grid, rect: Rect) -> Result<Vec<f32>, InputError> {
     let down = |&cost: &f64| if f64::from(cost as f32) > cost { (cost as f32).next_down() } else { cost as f32 };
-    Ok(grid.costs(rect)?.iter().map(down).collect())
+    Ok(exact_costs(grid, rect)?.iter().map(down).collect())
 }
 
 /// Makes the fine `costs` agree with the rounded `scores`.

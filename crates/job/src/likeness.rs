@@ -121,14 +121,6 @@ impl Grid for EmptyGrid {
         Err(no_data(&self.name))
     }
 
-    fn has_change_costs(&self) -> bool {
-        false
-    }
-
-    fn own_planes(&self, _: Rect, _: &mut Planes) -> Result<(), InputError> {
-        Err(no_data(&self.name))
-    }
-
     fn has_pins(&self) -> bool {
         false
     }
@@ -157,7 +149,7 @@ impl Grid for EmptyGrid {
         self.plane_bytes
     }
 
-    fn costs(&self, _: Rect) -> Result<Vec<f64>, InputError> {
+    fn costs_of_words(&self, _: Rect) -> Result<Option<Vec<f64>>, InputError> {
         Err(no_data(&self.name))
     }
 

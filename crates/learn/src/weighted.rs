@@ -12,13 +12,15 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use seamline_model::planes::{
-    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise, square,
+    AREA, Builder, Mask, NO_PIXELS, Plane, Reader, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise,
+    square,
 };
 use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP, power_of_two, vectorised};
-use seamline_model::{Grid, Image, InputError, Isa, Label, Patch, Rect, Shape, TileId, Tiling};
+use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
 use crate::features::{Layer, Squares, forget_squares};
@@ -45,9 +47,11 @@ const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
 /// A thread keeps the blocks of a square this wide.
 const KEPT_EDGE: u64 = 256;
 
+type KeptBlock = (Weak<()>, TileId, Rc<Planes>);
+
 thread_local! {
     /// The blocks that this thread made last, oldest first, each with its owner.
-    static KEPT: RefCell<VecDeque<(Weak<()>, TileId, Patch)>> = const { RefCell::new(VecDeque::new()) };
+    static KEPT: RefCell<VecDeque<KeptBlock>> = const { RefCell::new(VecDeque::new()) };
 }
 
 /// Frees what this thread keeps of any [grid](Weights::grid). That memory is counted only while a tile is at work.
@@ -243,7 +247,7 @@ impl Weights {
     pub fn reading_bytes(&self) -> u64 {
         let kept = if self.recipe.windows > 0 { KEPT_EDGE * KEPT_EDGE } else { 0 };
         let made = self.block() * (self.block() + 2 * SIDE as u64) * Planes::pixel_bytes_max::<f32>(self.classes.len());
-        kept * (2 * self.classes.len() as u64 + 9) + made + self.recipe.bytes(self.block(), self.block())
+        kept * Planes::pixel_bytes_max::<f32>(self.classes.len()) + made + self.recipe.bytes(self.block(), self.block())
     }
 
     fn class_layer(&self) -> Layer {
@@ -454,10 +458,10 @@ impl Weighted {
             Values::Words(builder.finish(), self.remainders)
         };
         Ok(Planes {
-            rim: Default::default(),
-            scores: Scores { labels, score_shift: self.score_shift, values, isa: self.isa },
+            scores: Scores::new(labels, self.score_shift, values, self.isa),
             across: self.edges(&features.kinds[0], (0, 1), &shares, part),
             along: self.edges(&features.kinds[1], (1, 0), &shares, part),
+            ..Planes::default()
         })
     }
 
@@ -470,24 +474,20 @@ impl Weighted {
         (rect.top..rect.bottom()).step_by(side).flat_map(row).filter_map(move |part| part.intersection(rect))
     }
 
-    /// Fills a patch from the blocks that this thread keeps, and makes those that it lacks.
-    fn copy_from_blocks(&self, patch: &mut Patch, rect: Rect) -> Result<(), InputError> {
-        let (labels, identity) = (self.shape().labels, Arc::downgrade(&self.identity));
+    /// The planes of the blocks that touch a rectangle, which this thread keeps.
+    fn kept_blocks(&self, rect: Rect) -> Result<Vec<(Rect, Rc<Planes>)>, InputError> {
+        let identity = Arc::downgrade(&self.identity);
         KEPT.with_borrow_mut(|kept| {
             kept.retain(|(owner, ..)| owner.ptr_eq(&identity));
-            for id in self.blocks.covering(rect) {
-                let block = self.blocks.rect(id);
+            let block = |id| {
                 if !kept.iter().any(|(_, other, _)| *other == id) {
                     kept.drain(..(kept.len() + 1).saturating_sub((KEPT_EDGE / self.weights.block()).pow(2) as usize));
-                    let mut made = Patch::default();
-                    self.make(block)?.into_patch(&mut made);
-                    kept.push_back((identity.clone(), id, made));
+                    kept.push_back((identity.clone(), id, self.make(self.blocks.rect(id))?.into()));
                 }
                 let (.., made) = kept.iter().find(|(_, other, _)| *other == id).expect("it was just made");
-                copy((&made.scores, block), (&mut patch.scores, rect), labels);
-                copy_edges([&made.across, &made.along], block, patch, rect);
-            }
-            Ok(())
+                Ok((self.blocks.rect(id), made.clone()))
+            };
+            self.blocks.covering(rect).map(block).collect()
         })
     }
 }
@@ -548,24 +548,6 @@ impl Grid for Weighted {
         Ok((-i128::from(self.scale.zero()) * rect.area() as i128) << OFFSET_BITS)
     }
 
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        let labels = self.shape().labels;
-        let mut costs = vec![0.0; rect.area() * labels];
-        for part in self.parts(rect) {
-            let features = self.squares(part)?;
-            self.each_square(&features, &self.shares(part)?, part, |place, scores, _| {
-                let best = bests(scores);
-                for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {
-                    let pixel = index(rect, part.top + place.top + y as u64, part.left + place.left + x as u64);
-                    for (cost, plane) in costs[pixel * labels..].iter_mut().zip(scores) {
-                        *cost = (f64::from(best[y * SIDE + x]) - f64::from(plane[y * SIDE + x])) * self.steps;
-                    }
-                }
-            });
-        }
-        Ok(costs)
-    }
-
     fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
         self.trust.as_ref().map_or_else(|| Ok(vec![u8::MAX; rect.area()]), |trust| trust.read(rect))
     }
@@ -574,19 +556,15 @@ impl Grid for Weighted {
         true
     }
 
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        if self.weights.recipe.windows == 0 {
-            return Planes::read_patch(self, rect, patch);
-        }
-        patch.resize(rect, self.shape().labels);
-        self.copy_from_blocks(patch, rect)
-    }
-
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
         planes.scores = Scores::default();
-        let parts =
-            self.parts(rect).map(|part| Ok((part, self.make(part)?))).collect::<Result<Vec<_>, InputError>>()?;
-        let sources: Vec<_> = parts.iter().map(|(part, planes)| (*part, planes)).collect();
+        // A larger rectangle gains nothing, and would hold more blocks than are counted.
+        let is_small = rect.height.max(rect.width) as u64 <= KEPT_EDGE;
+        let parts = match planes.reader == Reader::Patches && self.weights.recipe.windows > 0 && is_small {
+            true => self.kept_blocks(rect)?,
+            false => self.parts(rect).map(|part| Ok((part, self.make(part)?.into()))).collect::<Result<_, _>>()?,
+        };
+        let sources: Vec<_> = parts.iter().map(|(part, planes)| (*part, &**planes)).collect();
         planes.gather(rect, &sources).expect("all parts are of one kind");
         Ok(())
     }
@@ -598,22 +576,5 @@ impl Grid for Weighted {
 
     fn expect(&self, rect: Rect) {
         self.image.expect(rect.grown(self.weights.recipe.margin() as u64, self.image.extent()));
-    }
-}
-
-/// Copies the strengths of the edges that touch `source` into a patch that covers `target`.
-fn copy_edges([across, along]: [&[u32]; 2], source: Rect, patch: &mut Patch, target: Rect) {
-    let wider = |rect: Rect| Rect { width: rect.width + 1, ..rect };
-    let taller = |rect: Rect| Rect { height: rect.height + 1, ..rect };
-    copy((across, wider(source)), (&mut patch.across, wider(target)), 1);
-    copy((along, taller(source)), (&mut patch.along, taller(target)), 1);
-}
-
-/// Copies where two arrays overlap. Each covers a rectangle, with `depth` values to a cell.
-fn copy<T: Copy>((from, source): (&[T], Rect), (to, target): (&mut [T], Rect), depth: usize) {
-    let both = source.intersection(target).expect("the block meets the rectangle");
-    let start = |rect: Rect, y: u64| ((y - rect.top) as usize * rect.width + (both.left - rect.left) as usize) * depth;
-    for y in both.top..both.bottom() {
-        to[start(target, y)..][..both.width * depth].copy_from_slice(&from[start(source, y)..][..both.width * depth]);
     }
 }

@@ -73,6 +73,10 @@ impl Grid for DenseGrid {
         false
     }
 
+    fn planes(&self, rect: Rect, planes: &mut crate::Planes) -> Result<(), InputError> {
+        planes.read_from(self, rect)
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let (height, width, labels) = (self.shape.height as usize, self.shape.width as usize, self.shape.labels);
         let (top, left, bottom, right) =

@@ -62,6 +62,10 @@ impl Grid for MosaicGrid {
         false
     }
 
+    fn planes(&self, rect: Rect, planes: &mut seamline_model::Planes) -> Result<(), InputError> {
+        planes.read_from(self, rect)
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         patch.resize(rect, LABELS);
         let (top, left) = self.mosaic.origin;

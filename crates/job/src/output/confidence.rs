@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use seamline_model::math::Floats;
-use seamline_model::planes::{AREA, Block, Rim, SIDE};
+use seamline_model::planes::{AREA, Block, Reader, Rim, SIDE};
 use seamline_model::{Grid, InputError, Isa, Label, Planes, Rect};
 use seamline_raster::{cache, rects, z_order};
 use serde::{Deserialize, Serialize};
@@ -78,10 +78,12 @@ impl Confidence for Conditionals {
         let mut squares: Vec<_> = rects::parts(read, SQUARE, SQUARE).collect();
         squares.sort_by_key(|square| z_order(square.top, square.left));
         let mut confidence = vec![0.0; rect.area()];
-        let (mut planes, mut chosen) = (Planes::with_rim(Rim::Unwanted), [0; AREA]);
+        let (mut planes, mut chosen) =
+            (Planes { rim: Rim::Unwanted, reader: Reader::Confidence, ..Planes::default() }, [0; AREA]);
         self.grid.expect(read);
         for row in squares.into_iter().flat_map(|square| rects::parts(square, SIDE, SQUARE)) {
-            self.grid.own_planes(row, &mut planes)?;
+            self.grid.planes(row, &mut planes)?;
+            planes.scores.drop_preferences();
             let costs = planes.costs(self.shift, self.isa);
             let holes = vicinity.as_ref().and(self.hole).map(|_| planes.scores.holes());
             for (column, left) in (row.left..row.right()).step_by(SIDE).enumerate() {
@@ -282,6 +284,10 @@ mod tests {
         fn can_change(&self) -> bool {
             false
         }
+        fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+            planes.read_from(self, rect)
+        }
+
         fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
             let pixels = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
             let scores = |(y, x)| (0..self.0.labels).map(move |label| self.score(y, x, label));

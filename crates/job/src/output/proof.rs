@@ -59,6 +59,9 @@ pub(crate) struct Index {
     /// Whether pins and an earlier map have filled the pixels without data.
     #[serde(default)]
     pub fills_holes: bool,
+    /// Whether the tiles' hashes cover the terms as they lie beside the values, and pins as they are set among logits.
+    #[serde(default)]
+    pub hashes_terms: bool,
     /// How its job has ended, if it had.
     pub status: Option<Status>,
     /// Of the labels that were proved, and of the map's.
@@ -112,6 +115,7 @@ impl Index {
             hashes_logits: true,
             keeps_masks: true,
             fills_holes: true,
+            hashes_terms: true,
             status: None,
             digests: Default::default(),
             layers: None,

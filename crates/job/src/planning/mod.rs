@@ -8,11 +8,11 @@ use bytes::Bytes;
 use seamline_grid_labeling::update::{Cause, Inheritance, Origin, members, within_reach};
 use seamline_grid_labeling::{Edges, Fingerprint, Section, TileProof, Total};
 use seamline_io::OutputError;
-use seamline_model::planes::Values;
+use seamline_model::planes::{Scores, Values};
 use seamline_model::report::Status;
 use seamline_model::{Grid, InputError, Planes, Rect, TileId, Tiling};
 use seamline_publish::Parent;
-use seamline_raster::{Stamps, section_name, side_by_side, together};
+use seamline_raster::{Legend, Stamps, section_name, side_by_side, together};
 
 use crate::model::{InputLayer, Packed, Role};
 use crate::output::{Index, PublishedLabels, RESULT, check_unedited, missing_digest, section_heads};
@@ -87,7 +87,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     let is_outdated = fingerprints().any(|it| it != edges.fingerprint())
         || about.fraction_bits != index.fraction_bits
         || (!index.keeps_masks && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
-        || (!index.hashes_logits && is_in_bytes(&*grid)?);
+        || (!index.hashes_logits && matches!(first_scores(&*grid)?.values, Values::Bytes(..)))
+        || (!index.hashes_terms && has_other_hashes(&*grid, &about.map.legend)?);
     if !is_as_written? {
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;
     }
@@ -146,10 +147,16 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     })
 }
 
-fn is_in_bytes(grid: &dyn Grid) -> Result<bool, InputError> {
+fn first_scores(grid: &dyn Grid) -> Result<Scores, InputError> {
     let mut planes = Planes::default();
-    grid.planes(Rect { top: 0, left: 0, height: 1, width: 1 }, &mut planes)?;
-    Ok(matches!(planes.scores.values, Values::Bytes(..)))
+    grid.planes(Rect { top: 0, left: 0, height: 1, width: 1 }, &mut planes).map(|()| planes.scores)
+}
+
+/// Whether the same files may have given other planes before [`Index::hashes_terms`].
+fn has_other_hashes(grid: &dyn Grid, legend: &Legend) -> Result<bool, InputError> {
+    let scores = first_scores(grid)?;
+    let has_pins_in_logits = grid.has_pins() && scores.values.steps().is_some_and(|steps| !steps.is_curved());
+    Ok(scores.has_terms() || has_pins_in_logits || legend.pairs_kept_apart().next().is_some())
 }
 
 /// Some tiles, with so many rings of others around them.

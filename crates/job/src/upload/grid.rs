@@ -7,8 +7,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use seamline_model::planes::SIDE;
-use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Patch, Rect, Remainders, Shape, TileId, Tiling};
+use seamline_model::planes::{Reader, Rim, SIDE};
+use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Rect, Remainders, Shape, TileId, Tiling};
 use seamline_model::{EDGE_UNITS_MAX, Label, Planes, SCORE_SHIFT_MAX};
 use seamline_raster::rects;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ pub(super) struct GridCut {
     has_trust: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_pins: bool,
+    /// Whether each cell has its planes twice: with the change costs added, and without. Only 0.5.0 has stored them so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_change_costs: bool,
     /// The height and width of a piece, and of a cell.
@@ -61,6 +62,10 @@ struct Cell {
 impl GridCut {
     /// Pieces as near to the size of a tile as the limits allow, and their number.
     pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool, has_trust: bool) -> Option<(GridCut, u32)> {
+        // Other planes hold the exact costs themselves.
+        let are_words = |planes: Planes| planes.scores.values.steps().is_none();
+        let corner = Rect { height: 1, width: 1, ..Rect::default() };
+        let has_costs = has_costs && Planes::of(grid, corner, Rim::Unwanted).ok().is_none_or(are_words);
         let mut cut = GridCut {
             penalty: grid.penalty().map(<[u32]>::to_vec),
             strength_max: grid.strength_max(),
@@ -70,7 +75,7 @@ impl GridCut {
             has_costs,
             has_trust,
             has_pins: grid.has_pins(),
-            has_change_costs: grid.has_change_costs(),
+            has_change_costs: false,
             piece: 0,
             cell: 0,
             bytes: 0,
@@ -127,10 +132,6 @@ impl GridCut {
         let (mut planes, mut content) = (Planes::default(), Vec::new());
         grid.planes(cell, &mut planes)?;
         planes.encode(&mut content);
-        if self.has_change_costs {
-            grid.own_planes(cell, &mut planes)?;
-            planes.encode(&mut content);
-        }
         content.extend(grid.offset(cell)?.to_le_bytes());
         if self.has_costs {
             content.extend(seamline_grid_marginals::fine_costs(grid, cell)?.iter().flat_map(|cost| cost.to_le_bytes()));
@@ -218,12 +219,6 @@ impl UploadedGrid {
         })
     }
 
-    fn gather(&self, rect: Rect, planes: &mut Planes, of: fn(&Cell) -> &Planes) -> Result<(), InputError> {
-        let cells = self.cells(rect).collect::<Result<Vec<_>, _>>()?;
-        let sources: Vec<_> = cells.iter().map(|(place, cell)| (*place, of(cell))).collect();
-        planes.gather(rect, &sources).ok_or_else(|| self.shelf.invalid("its parts are of different kinds"))
-    }
-
     /// A cell, and the memory that it takes.
     fn decode(&self, place: Rect) -> Result<(Cell, u64), InputError> {
         let damaged = || self.shelf.invalid("a part of it is damaged");
@@ -293,7 +288,7 @@ impl Grid for UploadedGrid {
         cells.try_fold(0i128, |sum, cell| Ok(sum.wrapping_add(cell?.1.offset)))
     }
 
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+    fn costs_of_words(&self, rect: Rect) -> Result<Option<Vec<f64>>, InputError> {
         if !self.cut.has_costs {
             return Err(self.shelf.invalid("it lacks the costs that this job needs"));
         }
@@ -303,7 +298,7 @@ impl Grid for UploadedGrid {
             let (place, cell) = cell?;
             copy((&cell.rest, place), (&mut costs, rect), labels, |bytes| f32::from_le_bytes(bytes).into());
         }
-        Ok(costs)
+        Ok(Some(costs))
     }
 
     fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
@@ -334,20 +329,15 @@ impl Grid for UploadedGrid {
         true
     }
 
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        Planes::read_patch(self, rect, patch)
-    }
-
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        self.gather(rect, planes, |cell| &cell.planes)
-    }
-
-    fn has_change_costs(&self) -> bool {
-        self.cut.has_change_costs
-    }
-
-    fn own_planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        self.gather(rect, planes, |cell| cell.own_planes.as_ref().unwrap_or(&cell.planes))
+        let (cells, wants_own) =
+            (self.cells(rect).collect::<Result<Vec<_>, _>>()?, planes.reader == Reader::Confidence);
+        let sources = cells
+            .iter()
+            .map(|(place, cell)| (*place, cell.own_planes.as_ref().filter(|_| wants_own).unwrap_or(&cell.planes)));
+        planes
+            .gather(rect, &Vec::from_iter(sources))
+            .ok_or_else(|| self.shelf.invalid("its parts are of different kinds"))
     }
 
     fn plane_bytes(&self) -> u64 {
@@ -372,6 +362,8 @@ pub(super) fn copy<T, const N: usize>(
 
 #[cfg(test)]
 mod tests {
+    use seamline_model::Patch;
+
     use super::super::{Cut, Upload, tests::upload};
     use super::*;
     use crate::{About, Form, Goal};

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! where `first` is the left or upper pixel. A model is never held whole: it is read a rectangle at a time, as
-//! [`Planes`] or as a dense [`Patch`].
+//! [`Planes`], of which a dense [`Patch`] can be made.
 
 pub mod curve;
 pub mod planes;
@@ -219,22 +219,13 @@ pub trait Grid: Send + Sync {
     /// Whether two reads of one rectangle could differ, as they can for a file and cannot for a formula.
     fn can_change(&self) -> bool;
 
-    /// Fills `patch` with the part of the model that touches `rect`, which lies inside the grid.
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError>;
+    /// Fills `planes` with the part of the model that touches `rect`, which lies inside the grid.
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError>;
 
-    /// The same as planes. A grid that has them itself gives costs that are at least those of its patches.
-    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        planes.read_from(self, rect)
-    }
-
-    /// Whether its scores include what a pixel pays for differing from an earlier labeling.
-    fn has_change_costs(&self) -> bool {
-        false
-    }
-
-    /// Its planes without those costs, which say nothing of how sure a pixel is.
-    fn own_planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        self.planes(rect, planes)
+    /// The same as a patch, whose costs are at most those of the planes. Only a grid that is stored in this form has a
+    /// shorter way, and [makes its planes](Planes::read_from) by that.
+    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        Planes::read_patch(self, rect, patch)
     }
 
     /// The most bytes of a pixel in its planes, with the edges.
@@ -255,15 +246,9 @@ pub trait Grid: Send + Sync {
         Ok(0)
     }
 
-    /// By how many steps each label of each pixel lies below that pixel's best, before any rounding or clipping.
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        let (mut patch, mut costs) = (Patch::default(), Vec::new());
-        self.read(rect, &mut patch)?;
-        for scores in patch.scores.chunks_exact(self.shape().labels) {
-            let best = scores.iter().copied().fold(i16::MIN, i16::max);
-            costs.extend(scores.iter().map(|&score| f64::from(best.abs_diff(score))));
-        }
-        Ok(costs)
+    /// If its planes are words that have been rounded or clipped: the [exact costs](planes::exact_costs) of its source.
+    fn costs_of_words(&self, _rect: Rect) -> Result<Option<Vec<f64>>, InputError> {
+        Ok(None)
     }
 
     /// If learned weights made the grid, how well they know the ground at each pixel of `rect`, from 0 to 255.

@@ -125,12 +125,6 @@ impl Steps {
         Steps::mark(scores);
         best
     }
-
-    /// Appends the [costs](super::Grid::costs) of one pixel's values.
-    pub fn costs(self, values: &[f32], costs: &mut Vec<f64>) {
-        let best = f64::from(best(values));
-        costs.extend(values.iter().map(|&value| (best - f64::from(finite(value))) * self.in_one()));
-    }
 }
 
 #[inline(always)]

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use seamline_model::planes::{AREA, Builder, Mask, NO_PIXELS, Scores, Sheet, Value, Values, flags_of, holes_of};
 use seamline_model::planes::{SIDE, blocks_of};
-use seamline_model::{Grid, Image, InputError, OFFSET_BITS, Patch, Pixels, Planes, Rect, TOP};
+use seamline_model::{Grid, Image, InputError, OFFSET_BITS, Pixels, Planes, Rect, TOP};
 use serde::{Deserialize, Serialize};
 
 use super::holes;
@@ -140,7 +140,7 @@ impl Clipped {
             Values::Floats(sheet, steps) => Values::Floats(punched(sheet, rect, outside), *steps),
             Values::Words(sheet, remainders) => Values::Words(punched_words(sheet, rect, outside), *remainders),
         };
-        Scores { values, ..*scores }
+        scores.with_values(values)
     }
 }
 
@@ -181,7 +181,7 @@ fn punched_words(sheet: &Sheet<i16>, rect: Rect, outside: impl Fn(Rect) -> Mask)
 }
 
 impl Grid for Clipped {
-    delegate!(name, shape, penalty, strength_max, remainders, score_shift);
+    delegate!(name, shape, penalty, strength_max, remainders, score_shift, costs_of_words);
 
     fn can_change(&self) -> bool {
         true
@@ -209,20 +209,6 @@ impl Grid for Clipped {
         Ok(sum - ((i128::from(top) * holes as i128) << OFFSET_BITS))
     }
 
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        let labels = self.shape().labels;
-        let mut costs = match self.share(rect)? {
-            ALL => return self.grid.costs(rect),
-            NONE => vec![0.0; rect.area() * labels],
-            _ => self.grid.costs(rect)?,
-        };
-        for (costs, _) in costs.chunks_exact_mut(labels).zip(self.inside(rect)?).filter(|(_, is_inside)| !is_inside) {
-            costs.fill(f64::INFINITY);
-            costs[0] = 0.0;
-        }
-        Ok(costs)
-    }
-
     fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
         if self.share(rect)? == NONE { Ok(vec![0; rect.area()]) } else { self.grid.trust(rect) }
     }
@@ -233,17 +219,11 @@ impl Grid for Clipped {
         }
     }
 
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        if self.share(rect.grown(1, self.mask.extent()))? == ALL {
-            return self.grid.read(rect, patch);
-        }
-        Planes::read_patch(self, rect, patch)
-    }
-
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
         let (rim, mut inside) = (rect.grown(1, self.mask.extent()), vec![false; rect.area()]);
         if self.share(rect)? == NONE {
-            *planes = Planes { scores: Clipped::with_holes(self.specimen()?, rect, &inside), ..Planes::default() };
+            planes.scores = Clipped::with_holes(self.specimen()?, rect, &inside);
+            (planes.across, planes.along) = Default::default();
             planes.resize_edges(rect);
             return Ok(());
         }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use seamline_model::planes::{Builder, SIDE, Scores, Values, blocks_of};
-use seamline_model::{Grid, Image, InputError, Isa, OFFSET_BITS, Patch, Pixels, Planes, Rect, Remainders, Shape};
+use seamline_model::{Grid, Image, InputError, Isa, OFFSET_BITS, Pixels, Planes, Rect, Remainders};
 use seamline_model::{Steps, TOP, vectorised};
 
 use super::ScoredGrid;
+use super::wrapping::delegate;
 use crate::read::TILE_SIDE;
 use crate::rects;
 
 pub(super) struct FilteredGrid {
     /// It gives the edges.
-    pub plain: ScoredGrid,
+    pub grid: ScoredGrid,
     pub scores: Arc<dyn Image>,
     pub steps: Steps,
     pub isa: Isa,
@@ -26,25 +27,7 @@ impl FilteredGrid {
 }
 
 impl Grid for FilteredGrid {
-    fn name(&self) -> &str {
-        self.plain.name()
-    }
-
-    fn shape(&self) -> Shape {
-        self.plain.shape()
-    }
-
-    fn penalty(&self) -> Option<&[u32]> {
-        self.plain.penalty()
-    }
-
-    fn strength_max(&self) -> u32 {
-        self.plain.strength_max()
-    }
-
-    fn score_shift(&self) -> u32 {
-        self.plain.score_shift()
-    }
+    delegate!(name, shape, penalty, strength_max, score_shift, can_change, is_void, may_have_holes);
 
     fn remainders(&self) -> Remainders {
         Remainders { in_strengths: true, ..self.steps.remainders(false) }
@@ -55,32 +38,8 @@ impl Grid for FilteredGrid {
         Ok((-i128::from(TOP) * rect.area() as i128) << OFFSET_BITS)
     }
 
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        let (mut pixels, mut costs) = (Pixels::default(), Vec::new());
-        self.scores.read(rect, &mut pixels)?;
-        self.ruled_out(rect)?.for_each(|at| pixels.values[at] = f32::MIN);
-        pixels.values.chunks_exact(self.shape().labels).for_each(|values| self.steps.costs(values, &mut costs));
-        Ok(costs)
-    }
-
-    fn can_change(&self) -> bool {
-        true
-    }
-
     fn expect(&self, rect: Rect) {
         self.scores.expect(rect);
-    }
-
-    fn is_void(&self, rect: Rect) -> Result<bool, InputError> {
-        self.plain.is_void(rect)
-    }
-
-    fn may_have_holes(&self, rect: Rect) -> bool {
-        self.plain.may_have_holes(rect)
-    }
-
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        Planes::read_patch(self, rect, patch)
     }
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
@@ -93,8 +52,8 @@ impl Grid for FilteredGrid {
             vectorised!(self.isa, _S => builder.add_row(&pixels.values, (part.height, part.width), Some(&pixels.valid)));
         }
         let values = Values::Floats(builder.finish(), self.steps);
-        planes.scores = Scores { labels, score_shift: self.score_shift(), values, isa: self.isa };
-        self.plain.fill_edges(rect, planes)
+        planes.scores = Scores::new(labels, self.score_shift(), values, self.isa);
+        self.grid.fill_edges(rect, planes)
     }
 
     fn plane_bytes(&self) -> u64 {

@@ -42,10 +42,6 @@ pub(super) fn blank_scores(valid: &[bool], scores: &mut [i16]) {
     }
 }
 
-pub(super) fn is_hole(scores: &[i16]) -> bool {
-    scores[1] == HOLE
-}
-
 impl Holes {
     /// The most bytes that [`Holes::find`] gives for so many pixels.
     pub fn bytes_max(pixels: usize) -> usize {

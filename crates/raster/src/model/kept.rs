@@ -143,11 +143,7 @@ impl Kept {
 #[deny(clippy::missing_trait_methods, reason = "a default would hide what the grid says")]
 impl Grid for Kept {
     delegate!(name, shape, penalty, strength_max, score_shift, can_change, remainders);
-    delegate!(offset, costs, trust, is_void, may_have_holes, has_pins, pins, has_change_costs);
-
-    fn own_planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        if self.has_change_costs() { self.grid.own_planes(rect, planes) } else { self.planes(rect, planes) }
-    }
+    delegate!(offset, costs_of_words, trust, is_void, may_have_holes, has_pins, pins);
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         if self.in_hand(rect).is_some() {

@@ -8,6 +8,7 @@
 //! or less between classes that the [legend](Legend) makes kin. Pixels without data are [holes](holes).
 
 mod area;
+mod borders;
 mod calibration;
 mod fill;
 mod filtered;
@@ -29,7 +30,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use seamline_model::planes::{Rim, Sheet};
-use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Remainders, Shape};
+use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Rect, Remainders, Shape};
 use seamline_model::{Planes, power_of_two};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +40,6 @@ use crate::read::{STRIPE_BYTES, Scrutiny, TILE_SIDE};
 use crate::{Legend, Raster};
 pub use area::Area;
 pub use calibration::Calibration;
-pub use fill::Fill;
 use filtered::FilteredGrid;
 pub use guide::Guide;
 pub use holes::Holes;
@@ -281,7 +281,7 @@ impl Scored {
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
         let stored = Arc::new(self.raster.opened_as_scores(self.kind == ScoreKind::Logits)?);
         let scores = filter.open(Network::new(stored, self.kind, is_whole), guide);
-        Ok(Arc::new(FilteredGrid { plain, scores, steps: self.scale.steps().ok_or_else(no_export)?, isa }))
+        Ok(Arc::new(FilteredGrid { grid: plain, scores, steps: self.scale.steps().ok_or_else(no_export)?, isa }))
     }
 }
 
@@ -314,8 +314,8 @@ impl Grid for ScoredGrid {
         self.scores.offset(rect)
     }
 
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        self.scores.converter.costs(rect)
+    fn costs_of_words(&self, rect: Rect) -> Result<Option<Vec<f64>>, InputError> {
+        self.scores.converter.costs_of_words(rect).map(Some)
     }
 
     fn can_change(&self) -> bool {
@@ -336,10 +336,6 @@ impl Grid for ScoredGrid {
 
     fn may_have_holes(&self, rect: Rect) -> bool {
         !self.scores.valid(rect).is_ok_and(|valid| valid.is_none())
-    }
-
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        Planes::read_patch(self, rect, patch)
     }
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
@@ -386,7 +382,7 @@ impl ScoredGrid {
     }
 }
 
-/// The strengths of a rectangle, as in a [`Patch`]: across, and along.
+/// The strengths of a rectangle, as in a [`Planes`]: across, and along.
 type Edges<'a> = [&'a mut [u32]; 2];
 
 /// Gives the edges of `rect` that leave `extent` the strength 0.

@@ -5,7 +5,7 @@ use seamline_model::planes::{AREA, NO_PIXELS, Plane, SIDE, Stack, Value, Values,
 use seamline_model::{Image, InputError, OFFSET_BITS, Pixels, Rect, Steps, in_offset_units, power_of_two, vectorised};
 
 use super::ScoreKind;
-use super::sheets::{Converter, Form};
+use super::sheets::Converter;
 use crate::read::{STRIPE_BYTES, TILE_SIDE};
 use crate::rects;
 
@@ -106,18 +106,13 @@ impl Converter {
         })
     }
 
-    /// See [`Grid::costs`](seamline_model::Grid::costs).
-    pub fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+    /// See [`Grid::costs_of_words`](seamline_model::Grid::costs_of_words).
+    pub fn costs_of_words(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
         let (mut floats, mut costs) = (Pixels::default(), Vec::with_capacity(rect.area() * self.labels));
         self.read_floats(rect, &mut floats)?;
-        for values in floats.values.chunks_exact_mut(self.labels) {
-            if let Form::Bytes(_, steps) | Form::Floats(steps) = self.form {
-                values.iter_mut().for_each(|value| *value = self.quantiser.logit(*value));
-                steps.costs(values, &mut costs);
-            } else {
-                let best = self.quantiser.in_steps(values).fold(f64::MIN, f64::max);
-                costs.extend(self.quantiser.in_steps(values).map(|score| best - score));
-            }
+        for values in floats.values.chunks_exact(self.labels) {
+            let best = self.quantiser.in_steps(values).fold(f64::MIN, f64::max);
+            costs.extend(self.quantiser.in_steps(values).map(|score| best - score));
         }
         Ok(costs)
     }

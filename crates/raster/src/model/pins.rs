@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use seamline_io::CodeTable;
-use seamline_model::{Grid, Image, InputError, Label, MARKED, Patch, Pixels, Planes, Rect, Shape};
+use seamline_model::planes::{Scores, exact_costs};
+use seamline_model::{Grid, Image, InputError, Label, MARKED, Pixels, Planes, Rect, Shape};
 use seamline_model::{TOP, UNLABELED, curve, in_offset_units, out_of_reach, power_of_two};
 use serde::{Deserialize, Serialize};
 
-use super::holes;
 use super::quantise::FLOOR;
-use super::wrapping::delegate;
+use super::wrapping::{Offsets, delegate};
 use crate::read::Opened;
 use crate::{Header, Legend, Raster, Stamps, rects};
 
@@ -39,6 +39,7 @@ struct Pinned {
     has_holes: bool,
     /// The least score that leaves a class at the floor without a chance.
     least: i16,
+    offsets: Offsets,
 }
 
 impl Pins {
@@ -47,7 +48,7 @@ impl Pins {
         Raster::describe(name)?.laid_on(grid, model).map(Pins)
     }
 
-    /// The grid in which a pinned pixel's other classes are ruled out. A hole that was not [filled](super::Fill) stays one. The temperature is in
+    /// The grid in which a pinned pixel's other classes are ruled out. A hole that was not [filled](Pins::fill) stays one. The temperature is in
     /// the grid's units.
     pub fn hold(
         &self,
@@ -67,7 +68,7 @@ impl Pins {
                 "cannot hold pixels against edges so strong, or at so high a temperature; scale the model down",
             );
         };
-        Ok(Arc::new(Pinned { grid, pins, has_holes, least }))
+        Ok(Arc::new(Pinned { grid, pins, has_holes, least, offsets: Offsets::default() }))
     }
 
     pub(super) fn open(&self, shape: Shape, legend: &Legend) -> Result<ClassRaster, InputError> {
@@ -135,8 +136,14 @@ impl ClassRaster {
 }
 
 impl Pinned {
-    fn find(&self, rect: Rect) -> Result<Vec<Pin>, InputError> {
-        self.pins.find(rect).map(Iterator::collect)
+    /// The pins of `rect` that lie on no hole of the grid's planes there.
+    fn find(&self, rect: Rect, scores: &Scores) -> Result<Vec<(usize, Label)>, InputError> {
+        let mut pins: Vec<Pin> = self.pins.find(rect)?.collect();
+        if self.has_holes && !pins.is_empty() {
+            let holes = scores.holes();
+            pins.retain(|&(pixel, _)| !holes[pixel]);
+        }
+        pins.into_iter().map(|(pixel, class)| Ok((pixel, class? as Label))).collect()
     }
 
     /// The score that stands for this one as it is, unless its pixel is marked.
@@ -149,56 +156,45 @@ impl Pinned {
         if self.grid.remainders().is_curved { TOP } else { self.unmarked(own.max(self.least)) }
     }
 
-    fn amend(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        let labels = self.grid.shape().labels;
-        for (i, class) in self.find(rect)? {
-            let scores = &mut patch.scores[i * labels..][..labels];
-            if !(self.has_holes && holes::is_hole(scores)) {
-                let class = class?;
-                let own = self.held(scores[class]);
-                scores.fill(FLOOR);
-                scores[class] = own;
-            }
-        }
-        Ok(())
-    }
-
     /// What the pinned classes score in the model beyond what they are [held](Self::held) at. One that is ruled out
     /// altogether, as by a probability of 0, counts as its pixel's best.
-    fn own_offset(&self, rect: Rect) -> Result<i128, InputError> {
-        let (shape, mut patch, mut sum) = (self.grid.shape(), Patch::default(), 0);
-        let is_ruled_out = |cost: f64| in_offset_units(cost, shape.pixels()).is_none();
-        for part in rects::parts(rect, PART.0, PART.1) {
-            let (pins, mut costs) = (self.find(part)?, Vec::new());
-            if !pins.is_empty() {
-                self.grid.read(part, &mut patch)?;
-            }
-            for (i, class) in pins {
-                let scores = &patch.scores[i * shape.labels..][..shape.labels];
-                if self.has_holes && holes::is_hole(scores) {
-                    continue;
-                }
-                let (class, best) = (class?, self.unmarked(scores.iter().copied().fold(i16::MIN, i16::max)));
+    fn own_offset(&self, rect: Rect, scores: &Scores, pins: &[(usize, Label)]) -> Result<i128, InputError> {
+        let (shape, mut costs, mut sum) = (self.grid.shape(), Vec::new(), 0);
+        for &(pixel, class) in pins {
+            let (best, held, cost) = match scores.words_at(pixel, class) {
+                None => (TOP, TOP, scores.exact_cost(pixel, class).expect("they are no words")),
                 // In a marked pixel, the best score less its mark is that of a class with a cost.
-                let is_best = scores[class] == best && scores.iter().all(|&score| score <= best);
-                if costs.is_empty() && !is_best {
-                    costs = self.grid.costs(part)?;
+                Some([best, own]) if own == best && self.unmarked(best) == best => (best, self.held(own), 0.0),
+                Some([best, own]) => {
+                    if costs.is_empty() {
+                        costs = exact_costs(&*self.grid, rect)?;
+                    }
+                    (self.unmarked(best), self.held(own), costs[pixel * shape.labels + usize::from(class)])
                 }
-                let cost = if is_best { 0.0 } else { costs[i * shape.labels + class] };
-                let given = f64::from(best) - if is_ruled_out(cost) { 0.0 } else { cost };
-                sum += in_offset_units(given - f64::from(self.held(scores[class])), shape.pixels()).unwrap_or(0);
-            }
+            };
+            let given = f64::from(best) - if in_offset_units(cost, shape.pixels()).is_some() { cost } else { 0.0 };
+            sum += in_offset_units(given - f64::from(held), shape.pixels()).unwrap_or(0);
         }
         Ok(sum)
     }
 }
 
 impl Grid for Pinned {
-    delegate!(name, shape, penalty, strength_max, remainders, score_shift, costs);
-    delegate!(trust, is_void, may_have_holes);
+    delegate!(name, shape, penalty, strength_max, remainders, score_shift, costs_of_words);
+    delegate!(trust, is_void, may_have_holes, expect);
 
     fn offset(&self, rect: Rect) -> Result<i128, InputError> {
-        Ok(self.grid.offset(rect)? + self.own_offset(rect)?)
+        let of_part = |part: Rect, planes: &mut Planes| {
+            let mut sum = 0;
+            for row in rects::parts(part, PART.0, PART.1) {
+                if self.pins.find(row)?.next().is_some() {
+                    self.grid.planes(row, planes)?;
+                    sum += self.own_offset(row, &planes.scores, &self.find(row, &planes.scores)?)?;
+                }
+            }
+            Ok(sum)
+        };
+        Ok(self.grid.offset(rect)? + self.offsets.of(rect, of_part)?)
     }
 
     fn has_pins(&self) -> bool {
@@ -215,31 +211,25 @@ impl Grid for Pinned {
         true
     }
 
-    fn expect(&self, rect: Rect) {
-        self.grid.expect(rect);
-    }
-
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        self.grid.read(rect, patch).and_then(|()| self.amend(rect, patch))
-    }
-
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        if !self.remainders().is_curved {
-            return planes.read_from(self, rect);
-        }
         self.grid.planes(rect, planes)?;
-        let mut pins = self.find(rect)?;
-        if self.has_holes && !pins.is_empty() {
-            let holes = planes.scores.holes();
-            pins.retain(|&(i, _)| !holes[i]);
+        let (pins, are_words) = (self.find(rect, &planes.scores)?, planes.scores.values.steps().is_none());
+        // The exact costs of words take too much memory for a whole tile.
+        if !are_words {
+            self.offsets.note(rect, planes, || self.own_offset(rect, &planes.scores, &pins))?;
         }
-        let pins = pins.into_iter().map(|(i, class)| Ok((i, class? as Label)));
-        planes.scores.pin(&pins.collect::<Result<Vec<_>, InputError>>()?);
+        if are_words && !self.remainders().is_curved {
+            let held = |&(pixel, class)| Some((pixel, (class, self.held(planes.scores.words_at(pixel, class)?[1]))));
+            let held: Vec<_> = pins.iter().filter_map(held).collect();
+            planes.scores.set_words(&held, FLOOR);
+        } else {
+            planes.scores.pin(&pins);
+        }
         Ok(())
     }
 
     fn plane_bytes(&self) -> u64 {
         // The blocks that change are copied.
-        (2 * self.grid.plane_bytes()).max(Planes::pixel_bytes_max::<i16>(self.shape().labels))
+        2 * self.grid.plane_bytes()
     }
 }

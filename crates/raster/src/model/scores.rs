@@ -117,7 +117,7 @@ impl Scores {
 
     fn scores_of(&self, values: Values) -> planes::Scores {
         let Converter { labels, quantiser, .. } = &self.converter;
-        planes::Scores { labels: *labels, score_shift: self.score_shift, values, isa: quantiser.isa }
+        planes::Scores::new(*labels, self.score_shift, values, quantiser.isa)
     }
 
     fn gather(&self, rect: Rect, counts_as_read: bool) -> Result<planes::Scores, InputError> {

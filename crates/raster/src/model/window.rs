@@ -63,8 +63,8 @@ impl Grid for Windowed {
         self.grid.offset(self.in_whole(rect))
     }
 
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        self.grid.costs(self.in_whole(rect))
+    fn costs_of_words(&self, rect: Rect) -> Result<Option<Vec<f64>>, InputError> {
+        self.grid.costs_of_words(self.in_whole(rect))
     }
 
     fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {

@@ -7,10 +7,11 @@ use std::cell::OnceCell;
 use std::ops::{Shl, Shr};
 
 use super::bytes::{ByteCosts, ByteLogits, Tops, translated};
-use super::sheet::{AREA, NO_PIXELS, Plane, SIDE, Stack, Value, flags_of, raise};
+use super::logits::{Logits, least_allowed};
+use super::sheet::{AREA, Plane, SIDE, Stack, Value, raise};
 use super::{Scores, Values};
 use crate::grid::{KNEE, LABELS_MAX, Label, MARKED, Rect, Remainders, TOP, curve, power_of_two};
-use crate::simd::{Isa, Simd, prefetch};
+use crate::simd::{Isa, prefetch};
 use crate::vectorised;
 
 /// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
@@ -30,7 +31,6 @@ pub struct Costs<'a> {
 pub struct Block<'a> {
     costs: &'a Costs<'a>,
     place: Rect,
-    labels: &'a [Label],
     values: Stacked<'a>,
 }
 
@@ -42,16 +42,28 @@ pub struct Limit {
 }
 
 enum Stacked<'a> {
-    Bytes { stack: Stack<'a, u8>, logits: &'a ByteLogits, tops: OnceCell<Box<Tops>>, held: Option<Box<Plane<u8>>> },
+    Bytes {
+        stack: Stack<'a, u8>,
+        logits: &'a ByteLogits,
+        tops: OnceCell<Box<Tops>>,
+        held: Option<Box<Plane<u8>>>,
+    },
     Floats(Stack<'a, f32>),
-    Words { stack: Stack<'a, i16>, remainders: Remainders },
+    Words {
+        stack: Stack<'a, i16>,
+        remainders: Remainders,
+    },
+    /// Bytes or floats with terms, and the labels in play as soon as they are asked for.
+    Summed {
+        logits: Logits<'a>,
+        labels: OnceCell<Vec<Label>>,
+    },
 }
 
 /// The labels of which a plane has the least cost.
 #[derive(Clone, Copy)]
 enum Choice<'a> {
     One(Label),
-    AnyOf(&'a [Label]),
     AllBut(&'a [bool; LABELS_MAX]),
 }
 
@@ -87,7 +99,9 @@ impl<'a> Costs<'a> {
     /// So many words, for [`Block::contenders`].
     pub fn limit(&self, words: u16) -> Limit {
         let of_bytes = match &self.scores.values {
-            Values::Bytes(_, logits, _) => ByteCosts::within(logits, power_of_two(self.bits), words),
+            Values::Bytes(_, logits, _) if !self.scores.has_terms() => {
+                ByteCosts::within(logits, power_of_two(self.bits), words)
+            }
             _ => [0; 256],
         };
         Limit { span: f64::from(words) * power_of_two(-self.bits), of_bytes }
@@ -95,29 +109,39 @@ impl<'a> Costs<'a> {
 
     /// The block in a row and a column of blocks.
     pub fn block(&self, row: usize, column: usize) -> Block<'_> {
-        let (labels, values) = match &self.scores.values {
+        let whole = Rect { top: (row * SIDE) as u64, left: (column * SIDE) as u64, height: SIDE, width: SIDE };
+        let place = whole.intersection(self.scores.extent()).expect("the block is one of the planes'");
+        let values = match &self.scores.values {
+            _ if self.scores.has_terms() => {
+                let logits = Logits::of(self.scores, place).expect("words have no terms");
+                Stacked::Summed { logits, labels: OnceCell::new() }
+            }
             Values::Bytes(sheet, logits, _) => {
                 let stack = sheet.stack(row, column);
                 stack.prefetch();
-                let held = vectorised!(self.isa, _S => least_allowed(&stack).map(Box::new));
-                (stack.labels, Stacked::Bytes { stack, logits, tops: OnceCell::new(), held })
+                let held = vectorised!(self.isa, _S => least_allowed(stack.held));
+                Stacked::Bytes { stack, logits, tops: OnceCell::new(), held }
             }
-            Values::Floats(sheet, _) => (sheet.stack(row, column).labels, Stacked::Floats(sheet.stack(row, column))),
+            Values::Floats(sheet, _) => Stacked::Floats(sheet.stack(row, column)),
             Values::Words(sheet, remainders) => {
-                let stack = sheet.stack(row, column);
-                (stack.labels, Stacked::Words { stack, remainders: *remainders })
+                Stacked::Words { stack: sheet.stack(row, column), remainders: *remainders }
             }
         };
-        let whole = Rect { top: (row * SIDE) as u64, left: (column * SIDE) as u64, height: SIDE, width: SIDE };
-        let place = whole.intersection(self.scores.extent()).expect("the block is one of the planes'");
-        Block { costs: self, place, labels, values }
+        Block { costs: self, place, values }
     }
 }
 
 impl Block<'_> {
     /// The labels in play, in ascending order. All others have the same costs.
     pub fn labels(&self) -> &[Label] {
-        self.labels
+        match &self.values {
+            Stacked::Bytes { stack, .. } => stack.labels,
+            Stacked::Floats(stack) => stack.labels,
+            Stacked::Words { stack, .. } => stack.labels,
+            Stacked::Summed { logits, labels } => labels.get_or_init(|| {
+                (0..=Label::MAX).zip(logits.in_play()).filter_map(|(label, is_in)| is_in.then_some(label)).collect()
+            }),
+        }
     }
 
     /// Marks every label that costs less than `limit` at some pixel, and perhaps some others. That takes a tenth as long
@@ -143,6 +167,7 @@ impl Block<'_> {
                 bars.iter_mut().for_each(|bar| *bar = (i32::from(*bar) - i32::from(span)).max(i16::MIN.into()) as i16);
                 self.mark_reaching(stack, bars, i16::MAX, is_contender);
             }
+            Stacked::Summed { logits, .. } => logits.mark_within::<S>(limit.span as f32, is_contender),
         })
     }
 
@@ -168,15 +193,7 @@ impl Block<'_> {
         self.write_narrow(Choice::One(label), out, stride);
     }
 
-    /// The least cost of some labels, which saturates if there are none.
-    pub fn write_least(&self, labels: &[Label], out: &mut [u16], stride: usize) {
-        if labels.is_empty() {
-            return copy_rows(&[u16::MAX; AREA], out, stride);
-        }
-        self.write_narrow(Choice::AnyOf(labels), out, stride);
-    }
-
-    /// The same of all labels but some.
+    /// The least cost of all labels but some, which saturates if there are no others.
     pub fn write_rest(&self, named: &[Label], out: &mut [u16], stride: usize) {
         let (mut is_named, mut count) = ([false; LABELS_MAX], 0);
         for &label in named {
@@ -184,42 +201,40 @@ impl Block<'_> {
         }
         match count < self.costs.scores.labels {
             true => self.write_narrow(Choice::AllBut(&is_named), out, stride),
-            false => self.write_least(&[], out, stride),
-        }
-    }
-
-    /// A label's place among those in play.
-    #[inline(always)]
-    fn slot(&self, label: Label) -> Option<usize> {
-        match self.labels.get(usize::from(label)) == Some(&label) {
-            true => Some(label.into()),
-            false => self.labels.binary_search(&label).ok(),
+            false => copy_rows(&[u16::MAX; AREA], out, stride),
         }
     }
 
     /// The costs of any label in 32 bits.
     pub fn write_wide(&self, label: Label, out: &mut [u32], stride: usize) {
-        let (slot, bits) = (self.slot(label).map_or(0, |slot| slot as u16 + 1), self.costs.bits);
+        let bits = self.costs.bits;
         vectorised!(self.costs.isa, S => in_rows(out, stride, #[inline(always)] |costs| match &self.values {
-            Stacked::Bytes { stack, logits, held, .. } => {
-                let (mut top, mut own) = ([0.0; AREA], [0.0; AREA]);
-                logits.of_plane::<S>(stack.top(), None, &mut top);
-                logits.of_plane::<S>(plane_in(stack, slot, &[0; AREA]), held.as_deref(), &mut own);
-                of_floats(&top, &own, bits, costs);
-            }
-            Stacked::Floats(stack) => of_floats(stack.top(), plane_in(stack, slot, &[f32::MIN; AREA]), bits, costs),
             Stacked::Words { stack, remainders } => {
-                of_words(stack.top(), plane_in(stack, slot, &[i16::MIN; AREA]), remainders, bits, costs);
+                of_words(stack.top(), stack.plane_of(label).unwrap_or(&[i16::MIN; AREA]), remainders, bits, costs);
+            }
+            _ => {
+                let (logits, mut own) = (Logits::of(self.costs.scores, self.place).expect("they are no words"), [0.0; AREA]);
+                logits.plane::<S>(label, &mut own);
+                of_floats(logits.top::<S>(&mut [0.0; AREA]), &own, bits, costs);
             }
         }));
     }
 
     /// Each pixel's best label, and of several the lowest.
     pub fn write_best(&self, out: &mut [Label], stride: usize) {
-        vectorised!(self.costs.isa, _S => in_rows(out, stride, #[inline(always)] |best| match &self.values {
+        vectorised!(self.costs.isa, S => in_rows(out, stride, #[inline(always)] |best| match &self.values {
             Stacked::Bytes { stack, .. } => best_labels(stack, best),
             Stacked::Floats(stack) => best_labels(stack, best),
             Stacked::Words { stack, .. } => best_labels(stack, best),
+            Stacked::Summed { logits, .. } => {
+                let (mut may_win, mut room, mut own) = ([false; LABELS_MAX], [0.0; AREA], [0.0; AREA]);
+                logits.mark_within::<S>(0.0, &mut may_win);
+                let top = logits.top::<S>(&mut room);
+                for label in (0..=Label::MAX).rev().filter(|&label| may_win[usize::from(label)]) {
+                    logits.plane::<S>(label, &mut own);
+                    take_if_best(label, &own, top, best);
+                }
+            }
         }));
     }
 
@@ -250,6 +265,14 @@ impl Block<'_> {
                     of_words(stack.top(), self.chosen(stack, choice, &mut None), remainders, bits, costs);
                 }))
             }
+            Stacked::Summed { logits, .. } => vectorised!(isa, S => in_rows(out, stride, #[inline(always)] |costs| {
+                let mut own = [0.0; AREA];
+                match choice {
+                    Choice::One(label) => logits.plane::<S>(label, &mut own),
+                    Choice::AllBut(is_named) => logits.best_but::<S>(is_named, &mut own),
+                }
+                of_floats(logits.top::<S>(&mut [0.0; AREA]), &own, bits, costs);
+            })),
         }
     }
 
@@ -262,22 +285,10 @@ impl Block<'_> {
         room: &'p mut Option<Plane<T>>,
     ) -> &'p Plane<T> {
         match choice {
-            Choice::One(label) => match self.slot(label) {
-                Some(slot) => stack.plane(slot),
-                None => room.insert([T::ABSENT; AREA]),
-            },
-            Choice::AnyOf(labels) => {
-                let mut most = [T::ABSENT; AREA];
-                for &label in labels {
-                    if let Some(slot) = self.slot(label) {
-                        raise(&mut most, stack.plane(slot));
-                    }
-                }
-                room.insert(most)
-            }
+            Choice::One(label) => stack.plane_of(label).unwrap_or_else(|| room.insert([T::ABSENT; AREA])),
             Choice::AllBut(is_named) => {
                 let (mut slots, mut count) = ([0; LABELS_MAX + 1], 0);
-                for (&label, slot) in self.labels.iter().zip(0..=u8::MAX) {
+                for (&label, slot) in stack.labels.iter().zip(0..=u8::MAX) {
                     slots[count] = slot;
                     count += usize::from(!is_named[usize::from(label)]);
                 }
@@ -289,24 +300,6 @@ impl Block<'_> {
             }
         }
     }
-}
-
-#[inline(always)]
-pub(super) fn slots_of(labels: &[Label]) -> [u16; LABELS_MAX] {
-    let mut slots = [0; LABELS_MAX];
-    labels.iter().zip(1..).for_each(|(&label, slot)| slots[usize::from(label)] = slot);
-    slots
-}
-
-#[inline(always)]
-pub(super) fn plane_in<'a, T: Value>(stack: &Stack<'a, T>, slot: u16, absent: &'a Plane<T>) -> &'a Plane<T> {
-    if slot == 0 { absent } else { stack.plane(usize::from(slot) - 1) }
-}
-
-/// If some pixels are held: the least byte that each pixel allows.
-#[inline(always)]
-pub(super) fn least_allowed(stack: &Stack<'_, u8>) -> Option<Plane<u8>> {
-    (*stack.held != NO_PIXELS).then(|| flags_of(stack.held).map(|is_held| if is_held { u8::HELD } else { 0 }))
 }
 
 pub(super) fn ceiling_of_words(stack: &Stack<'_, i16>, place: Rect, is_curved: bool) -> i64 {
@@ -386,13 +379,15 @@ fn shifted<W: Word>(word: W, bits: i32) -> W {
 
 #[inline(always)]
 fn best_labels<T: Value>(stack: &Stack<'_, T>, best: &mut Plane<Label>) {
-    let top = stack.top();
-    best.fill(0);
     for (slot, &label) in stack.labels.iter().enumerate().rev() {
-        let plane = stack.plane(slot);
-        for i in 0..AREA {
-            best[i] = if (plane[i] == top[i]) & (top[i] != T::ABSENT) { label } else { best[i] };
-        }
+        take_if_best(label, stack.plane(slot), stack.top(), best);
+    }
+}
+
+#[inline(always)]
+fn take_if_best<T: Value>(label: Label, plane: &Plane<T>, top: &Plane<T>, best: &mut Plane<Label>) {
+    for i in 0..AREA {
+        best[i] = if (plane[i] == top[i]) & (top[i] != T::ABSENT) { label } else { best[i] };
     }
 }
 
@@ -409,37 +404,4 @@ pub(super) fn sum_of_floats(top: &Plane<f32>, own: &Plane<f32>, bits: i32) -> u6
     // Below 2^52 the sum is exact.
     let sum: f64 = sums.iter().sum();
     (if sum < NO_ROOM_FOR_FRACTIONS { sum } else { sum * (1.0 + power_of_two(-40)) }) as u64
-}
-
-/// The logits of a block, whatever holds them.
-pub(super) enum Logits<'a> {
-    Bytes(Stack<'a, u8>, &'a ByteLogits, Option<&'a Plane<u8>>),
-    Floats(Stack<'a, f32>),
-}
-
-impl Logits<'_> {
-    #[inline(always)]
-    pub fn labels(&self) -> (&[Label], &super::Mask) {
-        match self {
-            Logits::Bytes(stack, ..) => (stack.labels, stack.holes),
-            Logits::Floats(stack) => (stack.labels, stack.holes),
-        }
-    }
-
-    #[inline(always)]
-    pub fn top<S: Simd>(&self, into: &mut Plane<f32>) {
-        match self {
-            Logits::Bytes(stack, logits, _) => logits.of_plane::<S>(stack.top(), None, into),
-            Logits::Floats(stack) => *into = *stack.top(),
-        }
-    }
-
-    /// Those of a slot as [`slots_of`] gives it.
-    #[inline(always)]
-    pub fn plane<S: Simd>(&self, slot: u16, into: &mut Plane<f32>) {
-        match self {
-            Logits::Bytes(stack, logits, held) => logits.of_plane::<S>(plane_in(stack, slot, &[0; AREA]), *held, into),
-            Logits::Floats(stack) => *into = *plane_in(stack, slot, &[f32::MIN; AREA]),
-        }
-    }
 }

@@ -1,10 +1,10 @@
-//! Between planes and the dense scores of a [`Patch`](crate::Patch).
+//! Between planes and dense arrays: the scores of a [`Patch`](crate::Patch), and exact costs.
 
-use super::costs::{Logits, least_allowed, plane_in, slots_of};
+use super::logits::Logits;
 use super::sheet::{AREA, Builder, NO_PIXELS, Plane, SIDE, Sheet, flags_of, pixels_of};
 use super::transpose::transpose;
-use super::{Scores, Values};
-use crate::grid::{Label, MARKED, Rect, Steps};
+use super::{Planes, Reader, Rim, Scores, Values};
+use crate::grid::{Grid, InputError, Label, MARKED, Rect, Steps};
 use crate::simd::{Isa, Simd};
 use crate::vectorised;
 
@@ -33,21 +33,9 @@ impl Scores {
         let (extent, labels) = (self.extent(), self.labels);
         let mut planes = vec![[0; AREA]; labels];
         vectorised!(isa, S => for place in super::blocks_of(extent.height, extent.width) {
-            let (row, column) = (place.top as usize / SIDE, place.left as usize / SIDE);
-            let held;
-            let rounded = match &self.values {
-                Values::Bytes(sheet, logits, steps) => {
-                    let stack = sheet.stack(row, column);
-                    held = least_allowed(&stack);
-                    Some((Logits::Bytes(stack, logits, held.as_ref()), *steps))
-                }
-                Values::Floats(sheet, steps) => Some((Logits::Floats(sheet.stack(row, column)), *steps)),
-                Values::Words(sheet, _) => {
-                    copy_words(sheet, (row, column), &mut planes);
-                    None
-                }
-            };
-            if let Some((logits, steps)) = rounded {
+            if let Values::Words(sheet, _) = &self.values {
+                copy_words(sheet, (place.top as usize / SIDE, place.left as usize / SIDE), &mut planes);
+            } else if let Some((logits, steps)) = Logits::of(self, place).zip(self.values.steps()) {
                 round::<S>(&logits, steps, &mut planes);
             }
             for y in 0..place.height {
@@ -58,27 +46,53 @@ impl Scores {
     }
 }
 
+/// By how many steps each label of each pixel of `rect` lies below that pixel's best, before any rounding or clipping.
+pub fn exact_costs(grid: &dyn Grid, rect: Rect) -> Result<Vec<f64>, InputError> {
+    let mut planes = Planes { rim: Rim::Unwanted, reader: Reader::Patches, ..Planes::default() };
+    grid.planes(rect, &mut planes)?;
+    let (scores, labels) = (&planes.scores, planes.scores.labels);
+    let Some(steps) = scores.values.steps() else {
+        let of_words = |pixel| (0..=Label::MAX).take(labels).filter_map(move |label| scores.words_at(pixel, label));
+        let rounded = || (0..rect.area()).flat_map(of_words).map(|[best, own]| best.abs_diff(own).into()).collect();
+        return Ok(grid.costs_of_words(rect)?.unwrap_or_else(rounded));
+    };
+    let (mut costs, mut room, mut own) = (vec![0.0; rect.area() * labels], [0.0; AREA], [0.0; AREA]);
+    vectorised!(scores.isa, S => for place in super::blocks_of(rect.height, rect.width) {
+        let logits = Logits::of(scores, place).expect("they are no words");
+        let top = logits.top::<S>(&mut room);
+        for label in 0..labels {
+            logits.plane::<S>(label as Label, &mut own);
+            for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {
+                let pixel = (place.top as usize + y) * rect.width + place.left as usize + x;
+                let cost = f64::from(top[y * SIDE + x]) - f64::from(own[y * SIDE + x]);
+                costs[pixel * labels + label] = cost * steps.in_one();
+            }
+        }
+    });
+    Ok(costs)
+}
+
 /// A pinned pixel's other labels get the least score but one, since the least marks a hole.
 #[inline(always)]
 fn copy_words(sheet: &Sheet<i16>, (row, column): (usize, usize), planes: &mut [Plane<i16>]) {
     let stack = sheet.stack(row, column);
-    for (plane, slot) in planes.iter_mut().zip(slots_of(stack.labels)) {
-        *plane = *plane_in(&stack, slot, &[i16::MIN; AREA]);
+    for (plane, label) in planes.iter_mut().zip(0..=Label::MAX) {
+        *plane = *stack.plane_of(label).unwrap_or(&[i16::MIN; AREA]);
         pixels_of(stack.held).for_each(|pixel| plane[pixel] = plane[pixel].max(-i16::MAX));
     }
 }
 
 #[inline(always)]
 fn round<S: Simd>(logits: &Logits<'_>, steps: Steps, planes: &mut [Plane<i16>]) {
-    let ((labels, holes), mut top, mut own) = (logits.labels(), [0.0; AREA], [0.0; AREA]);
+    let (holes, mut top, mut own) = (logits.holes(), [0.0; AREA], [0.0; AREA]);
     let (mut most, mut first_absent) = ([i16::MIN; AREA], None);
-    logits.top::<S>(&mut top);
-    for (label, slot) in slots_of(labels).into_iter().enumerate().take(planes.len()) {
-        if slot == 0 && *first_absent.get_or_insert(label) != label {
+    let top = logits.top::<S>(&mut top);
+    for (label, is_in_play) in logits.in_play().into_iter().enumerate().take(planes.len()) {
+        if !is_in_play && *first_absent.get_or_insert(label) != label {
             planes.copy_within(first_absent.map_or(0..0, |first| first..first + 1), label);
             continue;
         }
-        logits.plane::<S>(slot, &mut own);
+        logits.plane::<S>(label as Label, &mut own);
         let plane = &mut planes[label];
         for i in 0..AREA {
             plane[i] = steps.score(f64::from(top[i]) - f64::from(own[i]));

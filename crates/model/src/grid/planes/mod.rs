@@ -4,19 +4,35 @@
 //! three quarters are 0 throughout a block, and take neither memory nor time. Readers only supply values. They become
 //! whole numbers in one place, [`Costs`], at whatever precision the solver asks for, and a labeling is
 //! [scored](Planes::cost_of) on the values themselves.
+//!
+//! Planes are the one form in which sources and terms give scores. [Terms](terms) lie beside the values, and a [`Patch`]
+//! and the [exact costs](exact_costs) are derived from both.
+
+/// `with_sheet!(values, sheet => expression)` evaluates the expression for a sheet of any kind.
+macro_rules! with_sheet {
+    ($values:expr, $sheet:ident => $body:expr) => {
+        match $values {
+            Values::Bytes($sheet, ..) => $body,
+            Values::Floats($sheet, _) => $body,
+            Values::Words($sheet, _) => $body,
+        }
+    };
+}
 
 mod bytes;
 mod costs;
 mod dense;
+mod logits;
 mod runs;
 mod sheet;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod transpose;
 
 use std::sync::Arc;
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -25,11 +41,15 @@ use super::{Grid, InputError, Label, Patch, Rect, Remainders, SCORE_SHIFT_MAX, S
 use crate::simd::Isa;
 use crate::vectorised;
 pub use costs::{Block, Costs, Limit};
-use costs::{ceiling_of_words, least_allowed, of_floats, of_words, plane_in, slots_of, sum_of_floats};
-use sheet::pixels_of;
+use costs::{ceiling_of_words, of_floats, of_words, sum_of_floats};
+pub use dense::exact_costs;
+use logits::Logits;
 pub use sheet::{
     AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Sheet, Stack, Value, blocks_of, flags_of, holes_of, raise, square,
 };
+use sheet::{chosen, pixels_of};
+pub use terms::Biases;
+use terms::Terms;
 pub use transpose::transpose;
 
 /// The part of a model that touches one rectangle, as a [`Patch`] is.
@@ -43,6 +63,20 @@ pub struct Planes {
     pub along: Vec<u32>,
     /// Whoever asks a grid for planes may set this beforehand.
     pub rim: Rim,
+    /// And this.
+    pub reader: Reader,
+}
+
+/// Who asks for planes. Any grid may ignore this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reader {
+    /// One who takes a tile at a time, and may ask for its [offset](Grid::offset) next.
+    #[default]
+    Tiles,
+    /// One who goes through a tile in small [patches](Grid::read).
+    Patches,
+    /// One who will [drop the preferences](Scores::drop_preferences), which say nothing of how sure a pixel is.
+    Confidence,
 }
 
 /// What is known of the edges that leave a rectangle. A raster must otherwise read all the files around it for those.
@@ -69,6 +103,7 @@ pub struct Scores {
     pub values: Values,
     /// What they are worked on with.
     pub isa: Isa,
+    terms: Option<Terms>,
 }
 
 /// The kinds of plane. With bytes and floats, each pixel's best label counts as [`TOP`] steps, and the grid's
@@ -89,23 +124,14 @@ enum Kind {
     Bytes(Vec<f32>, Steps),
     Floats(Steps),
     Words,
-}
-
-/// `with_sheet!(values, sheet => expression)` evaluates the expression for a sheet of any kind.
-macro_rules! with_sheet {
-    ($values:expr, $sheet:ident => $body:expr) => {
-        match $values {
-            Values::Bytes($sheet, ..) => $body,
-            Values::Floats($sheet, _) => $body,
-            Values::Words($sheet, _) => $body,
-        }
-    };
+    /// The biases, and whether preferences follow. After those come the values, with their own kind.
+    Terms(Vec<f32>, bool),
 }
 
 impl Default for Scores {
     fn default() -> Scores {
         let values = Values::Words(Builder::new(0, 0, 0).finish(), Remainders::default());
-        Scores { labels: 0, score_shift: 0, values, isa: Isa::best() }
+        Scores::new(0, 0, values, Isa::best())
     }
 }
 
@@ -165,7 +191,7 @@ impl Planes {
             }
         }
         let values = Values::Words(builder.finish(), grid.remainders());
-        self.scores = Scores { labels, score_shift: grid.score_shift(), values, isa };
+        self.scores = Scores::new(labels, grid.score_shift(), values, isa);
         Ok(())
     }
 
@@ -194,10 +220,10 @@ impl Planes {
         (patch.across, patch.along) = (self.across, self.along);
     }
 
-    /// [`Grid::read`], for a grid that has planes itself.
-    pub fn read_patch(grid: &dyn Grid, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+    /// [`Grid::read`], for a grid that has no patches itself.
+    pub fn read_patch<G: Grid + ?Sized>(grid: &G, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         let (across, along) = (std::mem::take(&mut patch.across), std::mem::take(&mut patch.along));
-        let mut planes = Planes { across, along, ..Planes::default() };
+        let mut planes = Planes { across, along, reader: Reader::Patches, ..Planes::default() };
         grid.planes(rect, &mut planes).map(|()| planes.into_patch(patch))
     }
 
@@ -218,6 +244,7 @@ impl Planes {
         if let Values::Bytes(_, logits, _) = &self.scores.values {
             values = XxHash3_64::oneshot_with_seed(values, cast_slice(&logits.logits()[..]));
         }
+        values = self.scores.terms.as_ref().map_or(values, |terms| terms.hash(values));
         XxHash3_64::oneshot(cast_slice(&[values, across, along]))
     }
 
@@ -238,16 +265,12 @@ impl Planes {
         let (Scores { values, score_shift, isa, .. }, bits) = (&self.scores, self.scores.unit_bits());
         let (mut sum, mut top, mut own) = (0u64, [0.0; AREA], [0.0; AREA]);
         vectorised!(*isa, S => match values {
-            Values::Bytes(sheet, logits, _) => for (place, stack) in sheet.stacks() {
-                logits.of_plane::<S>(stack.top(), None, &mut top);
-                logits.of_plane::<S>(&chosen(&stack, place, labels, stride), least_allowed(&stack).as_ref(), &mut own);
-                sum = sum.saturating_add(sum_of_floats(&top, &own, bits));
-                write_low_bits(&mut low_bits, place, stride, #[inline(always)] |costs| of_floats(&top, &own, bits, costs));
-            },
-            Values::Floats(sheet, _) => for (place, stack) in sheet.stacks() {
-                let own = chosen(&stack, place, labels, stride);
-                sum = sum.saturating_add(sum_of_floats(stack.top(), &own, bits));
-                write_low_bits(&mut low_bits, place, stride, #[inline(always)] |costs| of_floats(stack.top(), &own, bits, costs));
+            Values::Bytes(..) | Values::Floats(..) => for place in blocks_of(values.extent().height, values.extent().width) {
+                let logits = Logits::of(&self.scores, place).expect("they are no words");
+                let top = logits.top::<S>(&mut top);
+                logits.of_labels::<S>(labels, stride, &mut own);
+                sum = sum.saturating_add(sum_of_floats(top, &own, bits));
+                write_low_bits(&mut low_bits, place, stride, #[inline(always)] |costs| of_floats(top, &own, bits, costs));
             },
             Values::Words(sheet, remainders) => for (place, stack) in sheet.stacks() {
                 let own = chosen(&stack, place, labels, stride);
@@ -263,11 +286,18 @@ impl Planes {
 
     /// The memory that they keep in use.
     pub fn bytes(&self) -> usize {
-        self.scores.values.bytes() + (self.across.capacity() + self.along.capacity()) * size_of::<u32>()
+        self.scores.values.bytes()
+            + self.scores.terms.as_ref().map_or(0, Terms::bytes)
+            + (self.across.capacity() + self.along.capacity()) * size_of::<u32>()
     }
 
     /// Appends them to `bytes`, without what their grid says of itself.
     pub fn encode(&self, bytes: &mut Vec<u8>) {
+        if let Some(Terms { biases, preferences, .. }) = &self.scores.terms {
+            let kind = Kind::Terms(biases.by_label.clone(), preferences.is_some());
+            bytes.extend(postcard::to_stdvec(&kind).expect("a kind can be encoded"));
+            preferences.iter().for_each(|sheet| sheet.encode(bytes));
+        }
         let kind = match &self.scores.values {
             Values::Bytes(_, logits, steps) => Kind::Bytes(logits.logits().to_vec(), *steps),
             Values::Floats(_, steps) => Kind::Floats(*steps),
@@ -282,18 +312,28 @@ impl Planes {
     /// Takes those of a rectangle of a grid off the front of `bytes`, unless they are not such.
     pub fn decode(bytes: &mut &[u8], grid: &dyn Grid, rect: Rect, isa: Isa) -> Option<Planes> {
         let (Rect { height, width, .. }, labels) = (rect, grid.shape().labels);
-        let (kind, rest) = postcard::take_from_bytes(bytes).ok()?;
-        *bytes = rest;
+        let take_kind =
+            |bytes: &mut &[u8]| postcard::take_from_bytes(bytes).ok().map(|(kind, rest)| (kind, *bytes = rest).0);
+        let (kind, terms) = match take_kind(bytes)? {
+            Kind::Terms(biases, has_preferences) if biases.len() == labels => {
+                let terms = Terms::decode(biases, has_preferences, bytes, rect)?;
+                (take_kind(bytes)?, Some(terms))
+            }
+            kind => (kind, None),
+        };
         let values = vectorised!(isa, _S => Some(match kind {
             Kind::Bytes(logits, steps) => {
                 let logits = ByteLogits::new(logits.try_into().ok()?)?;
                 Values::Bytes(Sheet::decode(bytes, height, width, labels)?, logits.into(), steps)
             }
             Kind::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels)?, steps),
-            Kind::Words => Values::Words(Sheet::decode(bytes, height, width, labels)?, grid.remainders()),
+            Kind::Words if terms.is_none() => Values::Words(Sheet::decode(bytes, height, width, labels)?, grid.remainders()),
+            Kind::Words | Kind::Terms(..) => return None,
         }))?;
-        let mut planes =
-            Planes { scores: Scores { labels, score_shift: grid.score_shift(), values, isa }, ..Planes::default() };
+        let mut planes = Planes {
+            scores: Scores { labels, score_shift: grid.score_shift(), values, isa, terms },
+            ..Planes::default()
+        };
         planes.resize_edges(rect);
         for edges in [&mut planes.across, &mut planes.along] {
             let edges = cast_slice_mut::<u32, u8>(edges);
@@ -304,6 +344,15 @@ impl Planes {
 }
 
 impl Values {
+    /// Those of logits. Words have none.
+    pub fn steps(&self) -> Option<Steps> {
+        if let Values::Bytes(.., steps) | Values::Floats(_, steps) = self { Some(*steps) } else { None }
+    }
+
+    fn extent(&self) -> Rect {
+        with_sheet!(self, sheet => sheet.extent())
+    }
+
     /// The memory that they keep in use.
     pub fn bytes(&self) -> usize {
         with_sheet!(self, sheet => sheet.bytes())
@@ -316,9 +365,14 @@ impl Values {
 }
 
 impl Scores {
+    /// Without terms.
+    pub fn new(labels: usize, score_shift: u32, values: Values, isa: Isa) -> Scores {
+        Scores { labels, score_shift, values, isa, terms: None }
+    }
+
     /// Their pixels, from row 0 and column 0.
     pub fn extent(&self) -> Rect {
-        with_sheet!(&self.values, sheet => sheet.extent())
+        self.values.extent()
     }
 
     /// See [`Planes::gather`].
@@ -339,7 +393,13 @@ impl Scores {
             Values::Floats(_, steps) => Values::Floats(gathered!(Floats), *steps),
             Values::Words(_, remainders) => Values::Words(gathered!(Words), *remainders),
         };
-        Some(Scores { values, ..*first })
+        let terms = Vec::from_iter(sources.iter().filter_map(|(place, scores)| Some((*place, scores.terms.as_ref()?))));
+        let terms = match terms.len() {
+            0 => None,
+            count if count == sources.len() => Some(vectorised!(first.isa, _S => Terms::gather(rect, &terms))?),
+            _ => return None,
+        };
+        Some(Scores { values, terms, ..*first })
     }
 
     /// Copies the planes that they share with others, which can then be freed.
@@ -351,22 +411,24 @@ impl Scores {
     pub fn pin(&mut self, pins: &[(usize, Label)]) {
         if !pins.is_empty() {
             with_sheet!(&mut self.values, sheet => *sheet = sheet.pinned(pins));
+            self.terms = self.terms.take().map(|terms| Terms::new(terms.biases, terms.preferences, self.extent()));
         }
     }
 
-    /// Gives some holes data: the score 0 for a label, and for the others so much less. Only floats can hold that cost.
-    pub fn fill(&mut self, fills: &[(usize, Label, f32)]) {
-        fn ties<T: Value>(sheet: &Sheet<T>, labels: usize, fills: &[(usize, Label, f32)]) -> Sheet<T> {
-            sheet.filled(labels, T::zeroed(), fills.iter().map(|&(pixel, label, _)| (pixel, (label, T::zeroed()))))
+    /// If they are words: gives one label of some such pixels a score, and all their other labels the score `rest`.
+    pub fn set_words(&mut self, pixels: &[(usize, (Label, i16))], rest: i16) {
+        if let Values::Words(sheet, _) = &mut self.values
+            && !pixels.is_empty()
+        {
+            *sheet = sheet.overwritten(self.labels, pixels.iter().copied(), rest);
         }
-        match &mut self.values {
-            _ if fills.is_empty() => {}
-            Values::Bytes(sheet, ..) => *sheet = ties(sheet, self.labels, fills),
-            Values::Words(sheet, _) => *sheet = ties(sheet, self.labels, fills),
-            Values::Floats(sheet, _) => {
-                let fills = fills.iter().map(|&(pixel, label, cost)| (pixel, (label, 0.0 - cost)));
-                *sheet = sheet.filled(self.labels, 0.0, fills);
-            }
+    }
+
+    /// Gives some such holes data, with the same score for all labels, which stands for 0. Terms come afterwards.
+    pub fn fill(&mut self, holes: &[usize]) {
+        assert!(self.terms.is_none(), "holes are filled before terms are added");
+        if !holes.is_empty() {
+            with_sheet!(&mut self.values, sheet => *sheet = sheet.overwritten(self.labels, holes.iter().map(|&pixel| (pixel, (0, Zeroable::zeroed()))), Zeroable::zeroed()));
         }
     }
 
@@ -383,7 +445,7 @@ impl Scores {
         match &self.values {
             Values::Words(sheet, _) => {
                 for (place, stack) in sheet.stacks() {
-                    let second = plane_in(&stack, slots_of(stack.labels)[1], &[i16::MIN; AREA]);
+                    let second = stack.plane_of(1).unwrap_or(&[i16::MIN; AREA]);
                     let is_free = |pixel: usize| stack.held[pixel / SIDE] >> (pixel % SIDE) & 1 == 0;
                     (0..AREA).filter(|&it| second[it] == i16::MIN && is_free(it)).for_each(|pixel| mark(place, pixel));
                 }
@@ -399,10 +461,7 @@ impl Scores {
     fn unit_bits(&self) -> i32 {
         // A description may come over the network.
         let score_shift = self.score_shift.min(SCORE_SHIFT_MAX) as i32;
-        match &self.values {
-            Values::Bytes(.., steps) | Values::Floats(_, steps) => steps.bits() + score_shift,
-            Values::Words(..) => score_shift,
-        }
+        score_shift + self.values.steps().map_or(0, Steps::bits)
     }
 }
 
@@ -417,24 +476,6 @@ fn write_low_bits(out: &mut Option<&mut [u16]>, place: Rect, stride: usize, make
             Err(_) => row.iter_mut().zip(costs).for_each(|(word, &cost)| *word = cost as u16),
         }
     }
-}
-
-/// The value of each pixel's label. Beyond the block's own pixels it is absent, as their top is.
-#[inline(always)]
-fn chosen<T: Value>(stack: &Stack<'_, T>, place: Rect, labels: &[Label], stride: usize) -> Plane<T> {
-    let (slots, absent) = (slots_of(stack.labels), [T::ABSENT; AREA]);
-    let mut own = absent;
-    for y in 0..place.height {
-        let row = &labels[(place.top as usize + y) * stride + place.left as usize..][..place.width];
-        let plane = |label: Label| &plane_in(stack, slots[usize::from(label)], &absent)[y * SIDE..][..SIDE];
-        let own = &mut own[y * SIDE..][..SIDE];
-        if <&[Label; SIDE]>::try_from(row).is_ok_and(|row| *row == [row[0]; SIDE]) {
-            own.copy_from_slice(plane(row[0]));
-        } else {
-            row.iter().enumerate().for_each(|(x, &label)| own[x] = plane(label)[x]);
-        }
-    }
-    own
 }
 
 /// Copies where two arrays overlap. Each covers a rectangle.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use twox_hash::XxHash3_64;
 
-use crate::grid::{Label, Rect, TOP};
+use crate::grid::{LABELS_MAX, Label, Rect, TOP};
 
 /// The height and width of a block.
 pub const SIDE: usize = 16;
@@ -144,7 +144,7 @@ pub fn holes_of(valid: &[bool], stride: usize, (height, width): (usize, usize)) 
 }
 
 /// The pixels of a rectangle within a block.
-fn mask_of(rect: Rect) -> Mask {
+pub(super) fn mask_of(rect: Rect) -> Mask {
     let row = (((1u32 << rect.width) - 1) << rect.left) as u16;
     std::array::from_fn(|y| if (rect.top..rect.bottom()).contains(&(y as u64)) { row } else { 0 })
 }
@@ -170,6 +170,28 @@ fn is_absent<T: Value>(plane: &Plane<T>) -> bool {
     plane[0] == T::ABSENT && !plane.iter().fold(false, |has_any, &value| has_any | (value != T::ABSENT))
 }
 
+/// The value of each pixel's label. Beyond the block's own pixels it is absent, as their top is.
+#[inline(always)]
+pub(super) fn chosen<T: Value>(stack: &Stack<'_, T>, place: Rect, labels: &[Label], stride: usize) -> Plane<T> {
+    let (mut slots, absent) = ([0u16; LABELS_MAX], [T::ABSENT; AREA]);
+    stack.labels.iter().zip(1..).for_each(|(&label, slot)| slots[usize::from(label)] = slot);
+    let mut own = absent;
+    for y in 0..place.height {
+        let row = &labels[(place.top as usize + y) * stride + place.left as usize..][..place.width];
+        let plane = |label: Label| match usize::from(slots[usize::from(label)]) {
+            0 => &absent[..SIDE],
+            slot => &stack.plane(slot - 1)[y * SIDE..][..SIDE],
+        };
+        let own = &mut own[y * SIDE..][..SIDE];
+        if <&[Label; SIDE]>::try_from(row).is_ok_and(|row| *row == [row[0]; SIDE]) {
+            own.copy_from_slice(plane(row[0]));
+        } else {
+            row.iter().enumerate().for_each(|(x, &label)| own[x] = plane(label)[x]);
+        }
+    }
+    own
+}
+
 impl<'a, T: Value> Stack<'a, T> {
     /// Each pixel's greatest value.
     #[inline(always)]
@@ -181,6 +203,21 @@ impl<'a, T: Value> Stack<'a, T> {
     #[inline(always)]
     pub fn plane(&self, slot: usize) -> &'a Plane<T> {
         &self.planes[slot + 1].0
+    }
+
+    /// The plane of any label, unless it has none.
+    #[inline(always)]
+    pub fn plane_of(&self, label: Label) -> Option<&'a Plane<T>> {
+        match self.labels.get(usize::from(label)) == Some(&label) {
+            true => Some(self.plane(label.into())),
+            false => self.labels.binary_search(&label).ok().map(|slot| self.plane(slot)),
+        }
+    }
+
+    /// That of any label at one pixel.
+    #[inline(always)]
+    pub fn value(&self, pixel: usize, label: Label) -> T {
+        self.plane_of(label).map_or(T::ABSENT, |plane| plane[pixel])
     }
 
     /// Asks for its first planes, which will soon be read.
@@ -435,12 +472,17 @@ impl<T: Value> Sheet<T> {
         })
     }
 
-    /// The same sheet in which some holes have data: the value `best` for one of so many labels, and another for the rest.
-    pub(super) fn filled(&self, labels: usize, best: T, fills: impl Iterator<Item = (usize, (Label, T))>) -> Sheet<T> {
+    /// The same sheet in which some pixels have data: a value for one of so many labels, and `rest` for the others.
+    pub(super) fn overwritten(
+        &self,
+        labels: usize,
+        fills: impl Iterator<Item = (usize, (Label, T))>,
+        rest: T,
+    ) -> Sheet<T> {
         self.rewritten(fills, |builder, stack, filled, fills| {
             for label in (0..=Label::MAX).take(labels) {
                 let plane = builder.plane_of(label);
-                fills.iter().for_each(|&(pixel, (own, rest))| plane[pixel] = if label == own { best } else { rest });
+                fills.iter().for_each(|&(pixel, (own, best))| plane[pixel] = if label == own { best } else { rest });
             }
             let without = |mask: &Mask| std::array::from_fn(|y| mask[y] & !filled[y]);
             builder.seal(without(stack.holes), without(stack.held));

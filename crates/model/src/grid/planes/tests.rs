@@ -40,7 +40,7 @@ fn both(rect: Rect, isa: Isa) -> [Planes; 2] {
     let table = logits();
     let bytes = Values::Bytes(sheet(rect, |byte| byte), ByteLogits::new(table).unwrap().into(), steps());
     [bytes, Values::Floats(sheet(rect, |byte| table[usize::from(byte)]), steps())].map(|values| {
-        let scores = Scores { labels: LABELS, score_shift: SCORE_SHIFT, values, isa };
+        let scores = Scores::new(LABELS, SCORE_SHIFT, values, isa);
         let mut planes = Planes { scores, ..Planes::default() };
         planes.resize_edges(rect);
         planes
@@ -139,6 +139,92 @@ fn planes_are_the_same_however_they_were_cut_or_stored() {
     }
 }
 
+/// The earlier class of a pixel, and what it pays for another.
+fn earlier(y: u64, x: u64) -> (Label, f32) {
+    let is_known = !is_hole(y, x) && (x < 45 || y.is_multiple_of(7));
+    (((y / 5 + x / 11) % LABELS as u64) as Label, if is_known { [0.4, 30.0][x as usize % 2] } else { 0.0 })
+}
+
+fn with_terms(rect: Rect, isa: Isa, biases: &[f32]) -> [Planes; 2] {
+    let pixels = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| earlier(y, x)));
+    let (classes, amounts): (Vec<_>, Vec<_>) = pixels.unzip();
+    both(rect, isa).map(|mut planes| {
+        let preferences = Sheet::of_preferences(rect, &classes, &amounts);
+        planes.scores.add_terms(Biases::new(biases.to_vec()).unwrap().into(), Some(preferences)).unwrap();
+        planes
+    })
+}
+
+/// The same model with its terms added into a plane of floats for every label.
+fn summed_plainly(biases: &[f32]) -> Planes {
+    let (mut builder, table) = (Builder::new(WHOLE.height, WHOLE.width, 0), logits());
+    while let Some(place) = builder.place() {
+        let at = |i: usize| (place.top + (i / SIDE) as u64, place.left + (i % SIDE) as u64);
+        for (label, bias) in biases.iter().enumerate() {
+            let sum = |(y, x)| {
+                let (class, cost) = earlier(y, x);
+                table[usize::from(byte(y, x, label))] + bias - if usize::from(class) == label { 0.0 } else { cost }
+            };
+            builder.add(label as Label, &std::array::from_fn(|i| sum(at(i))));
+        }
+        let row = |y: usize| (0..SIDE).map(|x| u16::from(is_hole(at(y * SIDE).0, at(x).1)) << x).sum();
+        builder.end_block(&std::array::from_fn(row));
+    }
+    let mut planes = both(WHOLE, Isa::best())[1].clone();
+    planes.scores.values = Values::Floats(builder.finish(), steps());
+    planes
+}
+
+/// All that a reader can learn of some planes, but for the contenders, which are checked here.
+fn all_forms(planes: Planes, isa: Isa) -> impl PartialEq {
+    let (costs, mut words, mut bests) = (planes.costs(SCORE_SHIFT as i32, isa), Vec::new(), Vec::new());
+    for place in blocks_of(WHOLE.height, WHOLE.width) {
+        let block = costs.block(place.top as usize / SIDE, place.left as usize / SIDE);
+        let (mut own, mut rest, mut best, mut is_contender) = ([0; AREA], [0; AREA], [0; AREA], [false; LABELS]);
+        block.contenders(&costs.limit(3000), &mut is_contender);
+        block.write_rest(block.labels(), &mut rest, SIDE);
+        for label in 0..LABELS as Label {
+            block.write(label, &mut own, SIDE);
+            let is_far = |i: usize| own[i] >= 3000 || i / SIDE >= place.height || i % SIDE >= place.width;
+            assert!(is_contender[usize::from(label)] || (0..AREA).all(is_far));
+            assert!(block.labels().contains(&label) || own == rest);
+            words.push(own);
+            block.write_rest(&Vec::from_iter(label / 2..=label), &mut own, SIDE);
+            words.push(own);
+        }
+        block.write_best(&mut best, SIDE);
+        bests.push(best);
+    }
+    let labels =
+        Vec::from_iter((0..WHOLE.area()).map(|i| if i < 20 * WHOLE.width { 0 } else { (i / 23 % LABELS) as Label }));
+    let runs = Vec::from_iter((0..LABELS as Label).map(|label| planes.scores.cost_of_run(30, 3..69, label, 9000.0)));
+    let (cost, mut patch) = (planes.cost_of(&labels, WHOLE.width), Patch::default());
+    planes.clone().into_patch(&mut patch);
+    (words, bests, runs, cost, patch)
+}
+
+#[test]
+fn terms_beside_the_values_give_the_bits_of_their_sums_however_they_were_cut_or_stored() {
+    let few: [f32; LABELS] = std::array::from_fn(|label| [0.0, 0.7, 0.0, 0.0, -2.0, 0.0, 9.0][label % 7]);
+    let all: [f32; LABELS] = std::array::from_fn(|label| (label * 7 % LABELS) as f32 * 0.37 - 3.0);
+    let cuts = [Rect { height: 23, ..WHOLE }, Rect { top: 23, height: 18, ..WHOLE }];
+    for (isa, biases) in Isa::available().into_iter().flat_map(|isa| [[0.0; LABELS], few, all].map(|it| (isa, it))) {
+        let (parts, pins) = (cuts.map(|rect| with_terms(rect, isa, &biases)), [(25 * WHOLE.width + 18, 7)]);
+        for (kind, whole) in with_terms(WHOLE, isa, &biases).into_iter().enumerate() {
+            let (mut gathered, mut bytes, mut plain) = (Planes::default(), Vec::new(), summed_plainly(&biases));
+            gathered.gather(WHOLE, &[0, 1].map(|i| (cuts[i], &parts[i][kind]))).unwrap();
+            gathered.encode(&mut bytes);
+            let mut decoded = Planes::decode(&mut &bytes[..], &flat_grid(), WHOLE, isa).unwrap();
+            assert_eq!(decoded.hash(), whole.hash());
+            decoded.scores.score_shift = SCORE_SHIFT;
+            assert!(all_forms(whole, isa) == all_forms(plain.clone(), isa));
+            decoded.scores.rise();
+            [&mut decoded, &mut plain].into_iter().for_each(|planes| planes.scores.pin(&pins));
+            assert!(all_forms(decoded, isa) == all_forms(plain, isa));
+        }
+    }
+}
+
 #[test]
 fn a_pinned_pixel_allows_only_its_label() {
     for mut planes in both(WHOLE, Isa::best()) {
@@ -181,7 +267,7 @@ fn rounded_scores_keep_their_costs_beyond_the_knee() {
         steps.round(&values, &mut scores);
         builder.add_row(&scores, (1, 1), None);
         let words = Values::Words(builder.finish(), steps.remainders(false));
-        let scores = Scores { labels: 4, score_shift: SCORE_SHIFT, values: words, isa: Isa::best() };
+        let scores = Scores::new(4, SCORE_SHIFT, words, Isa::best());
         let (planes, mut wide) = (Planes { scores, ..Planes::default() }, [0; AREA]);
         for (label, value) in values.into_iter().enumerate() {
             planes.costs(SCORE_SHIFT as i32, Isa::best()).block(0, 0).write_wide(label as Label, &mut wide, SIDE);

@@ -103,7 +103,6 @@ CASES = [
     ("scores.npy", "257 labels", rewrite(lambda a: np.zeros((H, W, 257), np.int16)), "2 to 256 labels"),
     ("scores.npy", "no pixels", rewrite(lambda a: a[:0]), "at least one pixel"),
     ("scores.npy", "too fine for any scale", rewrite(lambda a: a * 1e-30), "no scale"),
-    ("penalty.npy", "fractions", rewrite(lambda a: a / 3), "fractions"),
 ]
 
 

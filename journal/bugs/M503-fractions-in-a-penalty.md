@@ -1,4 +1,4 @@
-# M503. A penalty table with fractions is refused (open)
+# M503. A penalty table with fractions is refused
 
 **Found by** a tester of models. **Kind:** other, a clear refusal of documented input.
 
@@ -8,4 +8,10 @@
 
 **Cause.** `penalties` in `crates/io/src/folder/survey.rs` refuses it on purpose. Either the reader should scale such a table, or the documents should ask for whole numbers.
 
-**Open.** No fix has been tried.
+**Fix.** The table is multiplied by a power of two, and the strengths are divided by it. Halves and quarters are then exact. Other fractions are rounded down, to 14 bits of the greatest entry for a labeling and 18 for marginals, or up to 20 if the strengths are small whole numbers, and the reported score allows for that as it does for a learned table. Tables of whole numbers are read as before.
+
+**Not chosen.** To look for a common denominator would make tenths nearly exact, but not quite, since no float is a tenth. It would do nothing for a table that was fitted to data.
+
+**Still refused.** A rounded table whose median is below a 64th of its greatest entry, or for marginals one that is too coarse for the temperature. `export` refuses any table that it would have to round.
+
+**Tests.** `tests/test_fractions_in_a_penalty.py`.

@@ -5,6 +5,7 @@
 mod arrays;
 mod fingerprint;
 mod grid;
+mod penalty;
 mod scale;
 mod survey;
 
@@ -48,7 +49,7 @@ impl Folder {
     /// A model with fractions is read twice more, for its scale.
     pub fn describe(path: &str, files: &dyn Files, purpose: Purpose) -> Result<Folder, InputError> {
         let arrays = Arrays::open(path, |name| files.open(name))?;
-        let survey = survey::survey(&arrays).and_then(|survey| {
+        let survey = survey::survey(&arrays, purpose).and_then(|survey| {
             let scale = survey.has_fractions.then(|| Scale::fit(&arrays, &survey, purpose)).transpose()?;
             Ok((survey.strength_max, scale))
         });

@@ -8,7 +8,7 @@
 //! A gap is relative to the costs that a labeling pays, which may be far below the greatest. So unless even steps lose
 //! nothing, a labeling's costs follow the [curve], as a raster's do, and its strengths are counted in fine steps.
 
-use seamline_model::{EDGE_COST_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS};
+use seamline_model::{EDGE_COST_MAX, EDGE_UNITS_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS};
 use seamline_model::{Steps, curve, out_of_reach};
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,11 @@ pub struct Purpose {
 /// How a model with fractions is rounded.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scale {
-    /// A unit of the strengths is 2^-this.
+    /// A unit of the edges' costs is 2^-this.
     pub fraction_bits: u32,
+    /// So many of those bits are the penalties', and the rest the strengths'.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub penalty_bits: u32,
     /// See [`Grid::score_shift`](seamline_model::Grid::score_shift).
     #[serde(default)]
     pub score_shift: u32,
@@ -66,6 +69,10 @@ pub struct Scale {
     pub offset: f64,
     /// What rounding has taken off the costs and the strengths.
     pub remainders: Remainders,
+}
+
+fn is_zero(bits: &u32) -> bool {
+    *bits == 0
 }
 
 /// So many steps make 1.
@@ -98,6 +105,12 @@ pub fn costs(scores: &[f64]) -> impl Iterator<Item = f64> {
 impl Scale {
     /// The finest that fits. This takes two passes over the scores, and up to two over the strengths.
     pub(super) fn fit(arrays: &Arrays, survey: &Survey, purpose: Purpose) -> Result<Scale, InputError> {
+        let scale = Scale::for_whole_penalties(arrays, survey, purpose)?;
+        let remainders = Remainders { in_penalties: survey.rounded_penalties, ..scale.remainders };
+        Ok(Scale { penalty_bits: survey.penalty_bits, remainders, ..scale })
+    }
+
+    fn for_whole_penalties(arrays: &Arrays, survey: &Survey, purpose: Purpose) -> Result<Scale, InputError> {
         let whole = arrays.shape.rect();
         let rect = purpose.window.and_then(|window| within(window, whole)).unwrap_or(whole);
         let mut cost_max = 0.0;
@@ -121,7 +134,7 @@ impl Scale {
 
         let mut exponents = vec![0u64; 1 << 11];
         let (mut edges, mut is_any_rounded) = (even, false);
-        each_edge(arrays, rect, |strength| {
+        each_edge(arrays, survey, rect, |strength| {
             edges.add_edge(strength, steps, survey.penalties);
             is_any_rounded |= (strength * steps).fract() > 0.0;
             exponents[(strength.abs().to_bits() >> 52) as usize] += u64::from(strength > 0.0);
@@ -138,9 +151,12 @@ impl Scale {
         if curved.is_curved() && !purpose.is_for_export {
             // The grid's own offset takes back the score that it gives each pixel's best label.
             let mut tally = Tally { remainders: curved.remainders(false), unseen: 0.0, ..pixels };
-            let bits = curve::FINE_BITS.saturating_add_signed(curved.bits());
-            each_edge(arrays, rect, |strength| tally.add_edge(strength, self::steps(bits), survey.penalties))?;
-            scale = tally.scale(bits, curve::FINE_BITS, Some(curved));
+            // The strengths get back the bits that the penalties have taken, as far as there is room.
+            let wanted = (curve::FINE_BITS + survey.penalty_bits).min(SCORE_SHIFT_MAX);
+            let shift = curved.score_shift(edge_cost_max, EDGE_UNITS_MAX, wanted).clamp(curve::FINE_BITS, wanted);
+            let bits = shift.saturating_add_signed(curved.bits());
+            each_edge(arrays, survey, rect, |strength| tally.add_edge(strength, self::steps(bits), survey.penalties))?;
+            scale = tally.scale(bits, shift, Some(curved));
         }
 
         let (units, median) = (self::steps(scale.fraction_bits), median(&exponents));
@@ -170,7 +186,9 @@ impl Scale {
         let fits = |&shift: &u32| survey.strength_max * steps(step_bits + shift) <= STRENGTH_UNITS_MAX;
         let shift = (0..=SCORE_SHIFT_MAX).rev().find(fits).unwrap_or(0);
         tally.unseen *= steps(shift);
-        each_edge(arrays, rect, |strength| tally.add_edge(strength, steps(step_bits + shift), survey.penalties))?;
+        each_edge(arrays, survey, rect, |strength| {
+            tally.add_edge(strength, steps(step_bits + shift), survey.penalties)
+        })?;
         Ok(tally.scale(step_bits + shift, shift, None))
     }
 
@@ -226,7 +244,7 @@ impl Tally {
     fn scale(self, fraction_bits: u32, score_shift: u32, curve: Option<Steps>) -> Scale {
         let remainders = Remainders { unseen: self.unseen.ceil() as u64, ..self.remainders };
         let offset = (self.offset as f64 + self.offset_fractions) / SUM_UNITS;
-        Scale { fraction_bits, score_shift, curve, offset, remainders }
+        Scale { fraction_bits, penalty_bits: 0, score_shift, curve, offset, remainders }
     }
 }
 
@@ -252,8 +270,10 @@ fn each_pixel(arrays: &Arrays, rect: Rect, mut take: impl FnMut(&[f64])) -> Resu
     each_row(&arrays.scores, rect, ROW_VALUES / labels, |row| row.chunks_exact(labels).for_each(&mut take))
 }
 
-/// The strengths of the edges that have both ends in `rect`.
-fn each_edge(arrays: &Arrays, rect: Rect, mut take: impl FnMut(f64)) -> Result<(), InputError> {
+/// The strengths of the edges that have both ends in `rect`, as the `survey` has them.
+fn each_edge(arrays: &Arrays, survey: &Survey, rect: Rect, mut take: impl FnMut(f64)) -> Result<(), InputError> {
+    let factor = steps(survey.penalty_bits).recip();
+    let mut take = |strength: f64| take(strength * factor);
     let across = Rect { width: rect.width.saturating_sub(1), ..rect };
     let along = Rect { height: rect.height.saturating_sub(1), ..rect };
     each_row(&arrays.right, across, ROW_VALUES, |row| row.iter().copied().for_each(&mut take))?;

@@ -3,21 +3,27 @@
 use seamline_model::{EDGE_COST_MAX, InputError};
 
 use super::Arrays;
-use crate::npy::{Array, Element, Extent};
+use super::penalty::Penalties;
+use super::scale::{Purpose, steps};
+use crate::npy::{Element, Extent};
 
 const SCORE_MAX: f64 = i16::MAX as f64;
 const COST_MAX: f64 = EDGE_COST_MAX as f64;
 
+/// Its strengths are divided by 2^`penalty_bits`, and its penalties multiplied by that.
 pub struct Survey {
     pub strength_max: f64,
-    /// The least and the greatest.
+    /// The least that every edge is known to pay, and the most that one can.
     pub penalties: [f64; 2],
+    pub penalty_bits: u32,
+    /// See [`Remainders::in_penalties`](seamline_model::Remainders::in_penalties).
+    pub rounded_penalties: [bool; 2],
     pub has_fractions: bool,
 }
 
-pub fn survey(arrays: &Arrays) -> Result<Survey, InputError> {
-    let penalties = arrays.penalty.as_ref().map_or(Ok([0.0, 1.0]), penalties)?;
-    let penalty_max = penalties[1].max(1.0);
+pub fn survey(arrays: &Arrays, purpose: Purpose) -> Result<Survey, InputError> {
+    let table = arrays.penalty.as_ref().map(Penalties::read).transpose()?;
+    let penalty_max = table.as_ref().map(Penalties::greatest).filter(|&greatest| greatest > 0.0).unwrap_or(1.0);
     let strength_limit = COST_MAX / penalty_max;
     let mut fix = format!("make every strength a number from 0 to {strength_limit}");
     if arrays.penalty.is_some() {
@@ -34,15 +40,15 @@ pub fn survey(arrays: &Arrays) -> Result<Survey, InputError> {
             "make every score a number from -32768 to 32767, with numpy.nan_to_num, numpy.clip or a smaller scale";
         arrays.scores.scan(-SCORE_MAX - 1.0..=SCORE_MAX, fix)?
     };
-    let has_fractions = scores.has_fractions || strengths.has_fractions;
-    Ok(Survey { strength_max: strengths.magnitude(), penalties, has_fractions })
-}
-
-/// The least and the greatest entry.
-pub fn penalties(table: &Array) -> Result<[f64; 2], InputError> {
-    let extent = table.scan(0.0..=COST_MAX, "make every penalty a number from 0 to 2^20")?;
-    if extent.has_fractions {
-        return Err(table.invalid("holds fractions; scale it up to whole numbers, and the strengths down to match"));
+    let (mut penalties, mut penalty_bits, mut rounded_penalties) = ([0.0, 1.0], 0, [false; 2]);
+    if let Some(table) = table {
+        penalty_bits = table.bits_for(purpose, strengths)?;
+        rounded_penalties = table.rounded_by(penalty_bits);
+        let least = table.in_units(penalty_bits).into_iter().min().filter(|_| rounded_penalties == [false; 2]);
+        penalties = [least.unwrap_or(0).into(), (table.greatest() * steps(penalty_bits)).ceil()];
     }
-    Ok([extent.least, extent.most])
+    let has_fractions =
+        scores.has_fractions || strengths.has_fractions || penalty_bits > 0 || rounded_penalties != [false; 2];
+    let strength_max = strengths.magnitude() / steps(penalty_bits);
+    Ok(Survey { strength_max, penalties, penalty_bits, rounded_penalties, has_fractions })
 }

@@ -17,6 +17,10 @@ A spec stays in its submission as long as it fits. A lower threshold would spare
 
 Two smaller limits rested on the first. A spec of over 480 KiB did not record its model for later engines, and now every spec does. The record of scenes could take 24 MiB once parsed, and may now grow with the text of its names.
 
+**On a real network's scores.** Twelve scenes of 512 x 512 pixels of Dubai held a U-Net's probabilities for 180 classes, as `predict` stores them. The classes are made-up subclasses of five, and the annotations were derived from the data set's masks. 0.5.0 refused them. Three core nodes and two workers of two threads each, with a store in MinIO on one busy machine, learned from them in 88 s, of which the job took 57. One process wrote the same file. On two held-out scenes the accuracy rose from the network's 0.711 to 0.750, and the mean IoU from 0.132 to 0.143. These are single runs.
+
+That job ended at the default limit of 200 rounds. With `--max-rounds 600` it converged in round 324, so such a night needs that flag, or the nightly script will not publish it.
+
 **What is left.** A submission still lists its blobs, so an upload has at most 9,000 pieces, and so at most that many scenes. Scenes that the nodes read in place have no such limit.
 
 **Tests.** `tests/cluster/test_large_descriptions.py`.

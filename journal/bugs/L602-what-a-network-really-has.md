@@ -13,6 +13,6 @@ The same look mended three refusals. Exported modules always say that they are t
 
 **Not chosen.** To send only the ONNX file's absolute path is simpler, but another machine may have another export there. To call `eval()` ourselves would change the caller's module, and do nothing for a recorded graph. To watch the operators of a first call would see through every wrapper, but only a private interface of PyTorch allows it. So a module inside a plain function is not checked.
 
-**Threads.** Without a number, ONNX Runtime binds a thread to each core of the machine, whatever the process's affinity. It is now given the cores that the callers leave, and does not spin. PyTorch's threads are divided among the callers.
+**Threads.** Without a number, ONNX Runtime binds a thread to each core of the machine, whatever the process's affinity. It is now given the cores that the callers leave, and does not spin. PyTorch's threads are divided among the callers. Confined to four cores of a busy machine, a U-Net on 3,072 x 3,072 pixels took 7.7 s of CPU time where 0.5.0 took 31.8, and 2.8 s against 3.3 by the clock. These are single runs.
 
-**Tests.** `tests/python/test_kinds_of_network.py`. Those of PyTorch run on a stand-in, and also on PyTorch wherever it is installed.
+**Tests.** `tests/python/test_kinds_of_network.py`. Those of PyTorch run on a stand-in, and also on PyTorch wherever it is installed. They passed on 2.10.

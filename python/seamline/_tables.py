@@ -19,6 +19,8 @@ COORDINATES = [("longitude", "latitude"), ("lon", "lat"), ("long", "lat"), ("lng
 DELIMITERS = ",;\t| "
 # The outline of a county takes more than the module allows by default.
 CELL_LENGTH_MAX = 2**31 - 1
+# So many quotation marks of a line are tried as the stray one.
+MARKS_MAX = 32
 
 
 def plain(name: Any) -> str:
@@ -89,6 +91,13 @@ def rows_of(lines: list[str], delimiter: str) -> Iterator[tuple[int, int, list[s
         first = reader.line_num + 1
 
 
+def has_place(line: str, delimiter: str, geometry: Geometry) -> bool:
+    """Whether a line would be a row but for stray quotation marks. Sound ones beside them may hold a delimiter."""
+    marks = [at for at, letter in enumerate(line) if letter == '"'][:MARKS_MAX]
+    readings = [line, line.replace('"', ""), *(line[:at] + line[at + 1 :] for at in marks)]
+    return any(geometry.is_in(cells) for text in readings for *_, cells in rows_of([text], delimiter))
+
+
 def read_table(path: Path, name: str) -> tuple[list[int], list[str], list[Array]]:
     """The line of each row of a CSV file, the names of its columns, and their cells."""
     csv.field_size_limit(CELL_LENGTH_MAX)
@@ -103,7 +112,9 @@ def read_table(path: Path, name: str) -> tuple[list[int], list[str], list[Array]
     _, _, heads = header = next(rows, (0, 0, []))
     geometry, rows_below = Geometry(heads, name), list(rows)
     for first, last, cells in [header, *rows_below] if geometry else ():
-        if any(geometry.is_in(inner) for line in lines[first:last] for *_, inner in rows_of([line], delimiter)):
+        # A sound row has its place in only one of its lines, and a header in none.
+        places = (has_place(line, delimiter, geometry) for line in lines[first - 1 : last])
+        if last > first and sum(places) > (0 if cells is heads else 1):
             fault = f"opens a quotation mark that takes in the rows up to line {last}"
             raise BadInput(f"{name}: line {first} {fault}; close it, or take it out")
         if any(cell.strip() for cell in cells[len(heads) :]):

@@ -202,6 +202,26 @@ def test_no_row_of_a_table_is_dropped_in_silence():
         points_counted("x,y,class,class", "0", "0")
 
 
+@pytest.mark.parametrize("head", ["site,x,y,class", "owner,site,x,y,class", "site,owner,x,y,class", "site,WKT,class"])
+@pytest.mark.parametrize("marks", [('"', '"'), ('"old', 'pipe 5"'), ('"', "mill", '"'), ('"a', '"b')])
+def test_stray_quotation_marks_before_the_coordinates_drop_no_row(head, marks):
+    def count(*sites):
+        lines = [head]
+        for index, site in enumerate(sites):
+            x, y = rasters.TRANSFORM @ (5.5 + index, 7.5)
+            cells = {"site": site, "owner": '"Farms, Inc."', "x": x, "y": y, "WKT": f'"POINT ({x} {y})"', "class": 1}
+            lines.append(",".join(str(cells[name]) for name in head.split(",")))
+        Path("points.csv").write_text("\n".join(lines))
+        return seamline.areas("map.tif", reference="points.csv")["points"]
+
+    assert count('"the\nfarm"', '"two\nlines, here"', '"lot 5,\n6, 7"', "lake") == 4
+    # A sound mark later in its line may close a stray one, and then no line is taken in.
+    try:
+        assert count("farm", *marks, "lake") == len(marks) + 2
+    except seamline.BadInput as error:
+        assert ("line 3 has no valid shape" if "WKT" in head else "line 3 opens a quotation mark") in str(error)
+
+
 def test_a_table_has_its_longitudes_beside_wkt_and_its_polygons_in_wkt():
     points = in_degrees(shapely.points([rasters.TRANSFORM @ (5.5 + step, 7.5) for step in range(8)]))
     Path("a.csv").write_text("WKT,longitude,latitude,class\n" + "".join(f"{it},{it.x},{it.y},1\n" for it in points))

@@ -231,3 +231,23 @@ def test_sound_scores_are_never_taken_for_a_product(seed):
             seamline.label(values, scores=kind, threads=1, max_rounds=1)
         except seamline.BadInput as error:
             assert "bands=" not in str(error), (kind, values.dtype, json.dumps(values[:, 0, 0].tolist()))
+
+
+@pytest.mark.parametrize("first", [0, 3])
+@pytest.mark.parametrize("classes, floor", [(12, 0.01), (30, 0.002), (60, 0.001), (180, 0.001)])
+@pytest.mark.parametrize("raise_to", [np.maximum, np.add])
+def test_classes_that_stay_at_a_floor_are_still_classes(raise_to, classes, floor, first):
+    chances = np.zeros((classes, *TRUTH.shape), np.float32)
+    chances[first : first + len(CHANCES)] = CHANCES
+    chances = raise_to(chances, np.float32(floor)).clip(0, 1)
+    assert (seamline.label(chances, **HOW).labels == first + TRUTH).mean() > 0.95
+
+
+@pytest.mark.parametrize("classes, floor", [(12, 0.002), (60, 0.001)])
+def test_the_advice_for_a_product_keeps_the_classes_at_a_floor(classes, floor):
+    chances = np.full((classes, *TRUTH.shape), floor, np.float32)
+    chances[3:8] = CHANCES.clip(floor)
+    with pytest.raises(seamline.BadInput, match=f"bands 3-{classes + 2} add up"):
+        seamline.label(product(chances), **HOW)
+    with pytest.raises(seamline.BadInput, match="bands="):
+        seamline.label(np.concatenate([chances, OTHER.clip(floor)]), **HOW)

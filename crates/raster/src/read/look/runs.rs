@@ -41,8 +41,13 @@ impl Run {
         pixel[self.bands.clone()].iter().sum()
     }
 
-    /// Each whole number may have been rounded down, and each that is not 0 may have been rounded up.
     fn adds_up(&self, pixel: &[f32]) -> bool {
+        self.adds_up_with(pixel, 0.0)
+    }
+
+    /// Each whole number may have been rounded down, and each that is not 0 may have been rounded up. A floor may have
+    /// `raised` the sum by so much.
+    fn adds_up_with(&self, pixel: &[f32], raised: f32) -> bool {
         let (values, total) = (&pixel[self.bands.clone()], self.total);
         if values.iter().any(|&value| value < 0.0) {
             return false;
@@ -52,7 +57,7 @@ impl Run {
             below += (values.len() as f32).min(0.4 * total);
             above = above.max(values.iter().filter(|&&value| value > 0.0).count() as f32);
         }
-        (total - below..=total + above).contains(&self.sum(pixel))
+        (total - below..=total + above.max(SLACK * total + raised)).contains(&self.sum(pixel))
     }
 
     /// Whether a pixel favours one of these bands without being sure of it. Sure sigmoids and flat logits add up by chance.
@@ -67,8 +72,35 @@ impl Runs {
         Runs { bands, kept: Vec::new(), previous: Vec::new(), seen: 0, stride: 1 }
     }
 
-    fn fails_at_most(&self, run: &Run, one_in: usize) -> bool {
-        self.kept.iter().filter(|pixel| !run.adds_up(pixel)).nth(self.kept.len() / one_in).is_none()
+    fn rarely_fails(&self, run: &Run) -> bool {
+        self.kept.iter().filter(|pixel| !run.adds_up(pixel)).nth(self.kept.len() / RUN_FAILS_ONE_IN).is_none()
+    }
+
+    /// What these bands do not fall below. People clip probabilities, or add a little, before they take logarithms.
+    fn floor(&self, bands: &Range<usize>) -> f32 {
+        let mut least = Vec::from_iter(self.kept.iter().map(|pixel| extremes(&pixel[bands.clone()])[0]));
+        least.sort_by(f32::total_cmp);
+        least.get(least.len() / RUN_FAILS_ONE_IN).map_or(0.0, |floor| floor.max(0.0))
+    }
+
+    fn all_add_up(&self) -> bool {
+        let raised = self.bands as f32 * self.floor(&(0..self.bands));
+        TOTALS.into_iter().any(|total| {
+            let all = Run { bands: 0..self.bands, total };
+            self.kept.iter().filter(|pixel| !all.adds_up_with(pixel, raised)).count()
+                <= self.kept.len() / ALL_FAIL_ONE_IN
+        })
+    }
+
+    /// A run with the bands beside it that stay at its floor. Those are classes that the sample lacks.
+    fn with_absent_classes(&self, bands: &Range<usize>) -> Range<usize> {
+        let floor = self.floor(bands);
+        let is_absent = |&band: &usize| {
+            let off = self.kept.iter().filter(|pixel| (pixel[band] - floor).abs() >= floor / 4.0);
+            off.count() <= self.kept.len() / RUN_FAILS_ONE_IN
+        };
+        let before = (0..bands.start).rev().take_while(is_absent).count();
+        bands.start - before..bands.end + (bands.end..self.bands).take_while(is_absent).count()
     }
 
     fn is_proven(&self, run: &Run) -> bool {
@@ -93,7 +125,7 @@ impl Runs {
     fn adding_up(&self) -> Vec<Run> {
         let ranges = (0..self.bands).flat_map(|start| (start + 2..=self.bands).rev().map(move |end| start..end));
         let runs = ranges.flat_map(|bands| TOTALS.map(|total| Run { bands: bands.clone(), total }));
-        runs.filter(|run| self.fails_at_most(run, RUN_FAILS_ONE_IN)).collect()
+        runs.filter(|run| self.rarely_fails(run)).collect()
     }
 }
 
@@ -115,8 +147,7 @@ impl Tally for Runs {
     }
 
     fn verdict(&self) -> Verdict {
-        let all_add_up = |total| self.fails_at_most(&Run { bands: 0..self.bands, total }, ALL_FAIL_ONE_IN);
-        if self.bands < 3 || (!self.kept.is_empty() && TOTALS.into_iter().any(all_add_up)) {
+        if self.bands < 3 || (!self.kept.is_empty() && self.all_add_up()) {
             return Verdict::Sound;
         }
         if (self.kept.len() as u64) < PIXELS_MIN {
@@ -132,8 +163,10 @@ impl Tally for Runs {
         proven.sort_by(|(spread, _), (other, _)| spread.total_cmp(other));
         let mut apart = Vec::<Range<usize>>::new();
         for (_, Run { bands, .. }) in proven {
-            if apart.iter().all(|other| other.end <= bands.start || bands.end <= other.start) {
-                apart.push(bands.clone());
+            let is_apart = |bands: &Range<usize>| apart.iter().all(|it| it.end <= bands.start || bands.end <= it.start);
+            match is_apart(bands).then(|| self.with_absent_classes(bands)).filter(is_apart) {
+                Some(bands) if bands.len() == self.bands => return Verdict::Sound,
+                bands => apart.extend(bands),
             }
         }
         apart.sort_by_key(|bands| bands.start);

@@ -186,6 +186,24 @@ def holes() -> Any:
     return {"command": line, "holes/map.tif": written(line, "holes/map.tif")}
 
 
+def patches() -> Any:
+    """Maps whose small patches were merged: one with classes that may not touch, and one with classes that are ruled out."""
+    logits = np.random.default_rng(0).normal(0, 3, (4, 24, 32)).round().astype(np.float32).repeat(3, 1).repeat(3, 2)
+    with rasterio.open("patches/apart-scores.tif", "w", "GTiff", 96, 72, 4, dtype="float32") as file:
+        file.write(logits)
+    with rasterio.open("patches/masked-scores.tif", "w", "GTiff", 96, 72, 4, dtype="float32") as file:
+        file.write(np.where(logits < logits.max(0) - 3, np.float32(-1e4), logits))
+    classes = [{"name": "a", "never_beside": ["b"]}, {"name": "b"}, {"name": "c"}, {"name": "d"}]
+    Path("patches/legend.json").write_text(json.dumps({"classes": classes}))
+    lines = {
+        name: f"label patches/{name}-scores.tif --scores logits --tile 32 --min-area 20 {flags}"
+        for name, flags in {"apart": "--legend patches/legend.json", "masked": ""}.items()
+    }
+    for name, line in lines.items():
+        written(line, f"patches/{name}.tif")
+    return lines
+
+
 def predict() -> Any:
     import onnx.parser
 
@@ -571,7 +589,7 @@ def manifests() -> Any:
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
     parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
-        RELEASE, [own_etcd, versions, updates, holes, parents, store, companions, interrupted, manifests]
+        RELEASE, [own_etcd, versions, updates, holes, patches, parents, store, companions, interrupted, manifests]
     )
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)

@@ -85,6 +85,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
         return Err(refusals::refusal(log, "it was made with another penalty table").into());
     }
     let is_outdated = fingerprints().any(|it| it != edges.fingerprint())
+        // Before the release of this mark, merging heeded neither `never_beside` nor the classes that are ruled out.
+        || (!index.fills_holes && index.map.merging_reach() > 0)
         || about.fraction_bits != index.fraction_bits
         || (!index.keeps_masks && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
         || (!index.hashes_logits && matches!(first_scores(&*grid)?.values, Values::Bytes(..)))

@@ -105,7 +105,8 @@ pub(super) fn warn_of(planned: &Planned, frontend: &mut impl Frontend) {
         frontend.notes()("the map does not record the versions of its input's files, so all of the input is read");
     }
     if planned.is_outdated {
-        frontend
-            .warn("the input's fractions are now rounded in another way than the map's, so every tile is solved again");
+        frontend.warn(
+            "this job rounds its input or merges patches in another way than the map's, so every tile is solved again",
+        );
     }
 }

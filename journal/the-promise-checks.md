@@ -141,6 +141,21 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | d3445f00 | 427292 | 3, 4 workers, a store | `fleet`, `majority_goes_back`, `every_core_disk_loses_its_rounds`, `long_absence`, `troubled_store` | 397 | 7 | 300 | 18,792 | None |
 | d3445f00 | 97289 | 5, a store | `amnesia`, `majority_goes_back`, `quorum_gone_for_good`, `recovery_beside_a_quorum` | 517 | 4 | 354 | 25,686 | **Six checks, all around one merge** |
 
+## The runs on the way to 0.6.0
+
+Each was one cluster on a fresh seed, beside builds and the whole suite, at a load of 100 to 470. None was repeated. [Another page](testing-the-fixes-from-outside.md) has the tests of single commands.
+
+| Commit | Seed | Nodes | Kinds of fault | Seconds | Faults | Jobs | Requests | Breaches |
+|---|---|---|---|---|---|---|---|---|
+| 773848d8 | 3246979 | 7 | `swapped_disks`, `recovery_beside_a_quorum`, `troubled_merge` | 803 | 3 | 656 | 42,919 | None |
+| 2b2cd067 | 2724839 | 3, 4 workers, a store | Eight kinds out of `workers`, `fleet`, `store`, `troubled_store` and `kill` | 343 | 8 | 468 | 22,731 | None |
+| 2b2cd067 | 2106354 | 5, 4 workers, a store | `missing_mount`, `hung_output_of_one`, `power_cut_with_the_outputs`, `store_outage`, `troubled_store`, `leader_lost_with_workers` | 494 | 7 | 554 | 27,698 | **`good_requests_are_served`, 12,242 times**, through the check's own fault |
+
+The last two ran the code of that commit from just before it was rebased. The sums of large Zarrs and the one form of scores came later, and are in no record yet.
+
+All the breaches of the third run are refusals of one model, `learn-chunks-883885-9-16-4-17`. The check had drawn a graph in which only one class is annotated, and 0.5.0 refuses it too. A client repeated that command for the rest of the run, so the load was not the usual one.
+**The check is not mended yet:** `catalogue` in `tools/history/work.py` must draw again when a graph to learn from has only one class.
+
 ## The runs at 5c4912d3
 
 These are the ten usual runs, four at a time, and three old seeds. They shared 32 cores with builds, at a load of 100 to 330. None showed a wrong bit or lost anything. The old seeds' lists of faults were rebuilt from the table above, so their timetables may differ from the first ones.
@@ -605,18 +620,3 @@ Five runs at d3445f00 had 40 faults and 2,265 jobs in 36 minutes, beside builds,
 |---|---|---|
 | 231868, 7 nodes | Four voters fell silent 5 s apart. The second was still a member when the third died, so there was no quorum until they returned (promises 48 and 111) | It died while a learner was being added. Why it was not removed in time is not known |
 | 97289, 5 nodes and a store | After a recovery beside a quorum, six confirmed jobs got 404 for up to 5 s, two revoked tokens worked for up to 12 s, and a cancelled job showed round 199 after 222 (promises 4, 22, 28 and 73) | The arbiter stops the old side before the new one confirms anything. But the new side does not wait for the commits that the store shows it to lack. So a store closes only a part of A19 |
-
-## The runs on the way to 0.6.0
-
-Each was one cluster on a fresh seed, beside builds and the whole suite, at a load of 100 to 470. None was repeated. [Another page](testing-the-fixes-from-outside.md) has the tests of single commands.
-
-| Commit | Seed | Nodes | Kinds of fault | Seconds | Faults | Jobs | Requests | Breaches |
-|---|---|---|---|---|---|---|---|---|
-| 773848d8 | 3246979 | 7 | `swapped_disks`, `recovery_beside_a_quorum`, `troubled_merge` | 803 | 3 | 656 | 42,919 | None |
-| 2b2cd067 | 2724839 | 3, 4 workers, a store | Eight kinds out of `workers`, `fleet`, `store`, `troubled_store` and `kill` | 343 | 8 | 468 | 22,731 | None |
-| 2b2cd067 | 2106354 | 5, 4 workers, a store | `missing_mount`, `hung_output_of_one`, `power_cut_with_the_outputs`, `store_outage`, `troubled_store`, `leader_lost_with_workers` | 494 | 7 | 554 | 27,698 | **`good_requests_are_served`, 12,242 times**, through the check's own fault |
-
-The last two ran the code of that commit from just before it was rebased. The sums of large Zarrs and the one form of scores came later, and are in no record yet.
-
-All the breaches of the third run are refusals of one model, `learn-chunks-883885-9-16-4-17`. The check had drawn a graph in which only one class is annotated, and 0.5.0 refuses it too. A client repeated that command for the rest of the run, so the load was not the usual one.
-**The check is not mended yet:** `catalogue` in `tools/history/work.py` must draw again when a graph to learn from has only one class.

@@ -29,7 +29,22 @@ Processor nanoseconds for a pixel, from `benches/terms.py` on a watershed of 307
 
 With 180 classes the worst run of a bias took 1.15 times its own plain run, and that of `--previous` 1.08. Either changes the model, and so the solver's work too, which is why some take less than the plain job.
 
-The runs are short, and one build's differ by up to a third. Three of the plain job's medians are about a tenth higher than before, with ranges that overlap: 177 to 227 against 176 to 237 with 5 classes, and 407 to 512 against 440 to 501 with 180. So these runs neither show nor rule out a loss of that size. With 5 classes the terms gain nothing, and `--previous` still adds over a third. Learned weights and marginals were not timed.
+The runs are short, and one build's differ by up to a third. With 5 classes the terms gain nothing, and `--previous` still adds over a third. Three of the plain job's medians are about a tenth higher than before, with ranges that overlap: 177 to 227 against 176 to 237 with 5 classes, and 407 to 512 against 440 to 501 with 180.
+
+Longer runs were meant to settle whether that is a loss, and **did not, because only one of the old build's seven runs worked**. Both builds wrote to the same output, and 6020ab01 refuses a log of versions that a later build has added to. A repeat must give each run its own folder for outputs.
+
+The table has the processor seconds of the whole command, on four threads of an idle AMD EPYC. The input is a watershed of 10240 x 10240 with its guide and the new seed 731553, in which 65 million pixels have data. Weights and marginals took a window at its centre. The old build learned the weights in at most four rounds, and marginals had at most ten. The new build is 87b68db4, so it has other changes too. Each job's output had the same SHA-256 prefix in all eight runs.
+
+| Job | Classes | 6020ab01, one run | 87b68db4, seven runs in order | Its first run, against the old | Its median, against the old |
+|---|---|---|---|---|---|
+| Plain | 5 | 11.50 | 11.01, 11.61, 11.45, 12.39, 13.53, 12.75, 11.74 | -4% | +2% |
+| Plain | 180 | 23.94 | 24.45, 25.44, 25.27, 25.23, 26.96, 25.52, 25.24 | +2% | +6% |
+| `--weights`, 2432 x 2432 | 5 | 5.38 | 5.48, 5.87, 5.74, 6.29, 6.06, 5.96, 6.37 | +2% | +11% |
+| `--weights`, 832 x 832 | 180 | 4.96 | 5.11, 5.20, 5.44, 5.67, 5.21, 5.49, 5.22 | +3% | +5% |
+| `marginals`, 2496 x 2496 | 5 | 5.92 | 5.80, 6.29, 6.31, 6.31, 5.94, 6.50, 5.98 | -2% | +6% |
+| `marginals`, 640 x 640 | 180 | 8.33 | 8.74, 8.65, 9.31, 9.35, 8.82, 9.17, 9.31 | +5% | +10% |
+
+Only the new build's first run came right after the old build's, and it was the fastest of the seven in five jobs, so the medians may overstate a loss. That one pair speaks against a loss of a tenth in the plain job. But in four jobs every new run was slower than the old one, and the new build's own runs differ by 8 to 23%. A loss of some percent remains possible, above all with 180 classes.
 
 ## What went, and what did not
 `Grid` lost `own_planes` and `has_change_costs`, and `read` is no longer anybody's duty. Eight implementations of `read`, five of `costs`, the second grid for the confidence and the second planes in an upload are gone.

@@ -206,10 +206,17 @@ def test_a_user_is_told_of_a_pause_without_a_quorum_and_follows_the_job_on(up, t
     watcher.advance(2)
 
 
-def test_the_reason_why_a_job_waits_names_nobody_elses(up):
+def test_the_reason_why_a_job_waits_names_nobody_elses(up, tmp_path):
     cluster, model = up(1), "mosaic:1000x1000"
-    token, private = users.add(cluster, "bob"), finish(cluster, "n1", "private")
-    cluster.up("--disk", cluster.ask("label", model, "--dry-run")[0]["disk_needed_bytes"] + 1, "--nodes", 1)
+    token, needed = users.add(cluster, "bob"), cluster.ask("label", model, "--dry-run")[0]["disk_needed_bytes"]
+    # It takes a fifth of the disk, which is more than the estimate leaves free.
+    rasters.write(
+        tmp_path / "large.tif", np.random.default_rng(1).normal(size=(4, needed // 5 // 4096, 256)).astype("f4")
+    )
+    large = tmp_path / "large.tif", "--scores", "logits", "--upload", "--max-rounds", 2
+    private = cluster.ask("label", *large, "--detach")[0]["job"]
+    cluster.ask("watch", private)
+    cluster.up("--disk", needed + 1, "--nodes", 1)
     job = users.submit(cluster, token, {"key": "k", "model": model})
     reason = rig.until(lambda: call(cluster, "n1", "GET", f"jobs/{job}", token=token)[1]["reason"], "the job to wait")
-    assert private not in reason and "operator" not in reason
+    assert "disk" in reason and private not in reason and "operator" not in reason

@@ -12,7 +12,7 @@ No test was to be dropped, skipped or retried, and no fault test was to lose a l
 | A few long tests began last, and ended alone | The longest start first |
 | Two searches for planted bugs went through 7,000 and 8,000 seeds in every run | They try the seeds that caught them first |
 
-**What is not shown.** The sums below give 12 to 15 minutes, but we had no idle machine for a whole run. Unless a figure says otherwise it is a single run on 32 cores that others kept at a load of 80 to 470. Nobody has run the new `make test` on two cores.
+**The target is missed.** The sums below gave 12 to 15 minutes, but [a whole run](#a-run-on-a-nearly-idle-machine) took 19.6. Unless a figure says otherwise it is a single run on 32 cores that others kept at a load of 80 to 470. Nobody has run the new `make test` on two cores.
 
 ## What each change gained
 
@@ -50,9 +50,24 @@ One whole run, at 773848d8, had about half of the machine, at a load of 300 to 4
 
 ## Wrong guesses
 
-- **That the longest tests should all start first.** They also have the largest clusters. Together they took 19 GB, where the mixture had taken 13 to 17 with more workers. Now three workers in five begin with clusters, and half of those with small ones. That order has not been through a whole run.
+- **That the longest tests should all start first.** They also have the largest clusters. Together they took 19 GB, where the mixture had taken 13 to 17 with more workers. Now three workers in five begin with clusters, and half of those with small ones.
 - **That `nice` decides who waits.** Where Linux shares the cores between sessions, all that `make` starts has the weight of one node. At a load of 400 the build of the Rust tests got two cores, and had not ended after 22 minutes. So the builds and Clippy no longer give way to the release, and should end about when the Python tests begin. Each program of Rust tests has a session of its own.
 - **That the simulator's time went into its 3,750 fixed seeds.** More than half went into the two searches. A change of the protocol can make their seeds miss, and the test then says which to add.
+
+## A run on a nearly idle machine
+
+This is 87b68db4 in a fresh clone. A few other tests ran beside its first minutes.
+
+| Phase | From | To |
+|---|---|---|
+| The program and the wheel | 7 s | 267 s |
+| The build of the Rust tests | 0 s | 511 s |
+| The Rust tests | 511 s | 960 s |
+| The 7,414 Python tests | 267 s | 1,174 s |
+
+No core was idle when we looked, in the eleventh minute, and a fifth of the time went to the kernel. So the limit is now processor time, and more workers would not help. The longest test took 670 s.
+
+One test failed, `test_the_reason_why_a_job_waits_names_nobody_elses`. Its job fitted on the disk, and by reading it had waited only while a new leader took an ended job for active. Now an upload takes the room, and the reason must name the disk. It then passed 20 times side by side.
 
 ## What is left
 

@@ -7,7 +7,6 @@ Testers and fixers noted these while they worked on 0.5.0. They come from readin
 
 - A restore puts `.msk` in place after the map, so a kill leaves the map without it until `versions` runs. The other order would show the old map with that mask, and no storage changes two names at once.
 - The fixes of V2, V7, U1 and G8 have only been read by a second person, and not attacked.
-- Under `never_beside` with `--tile 32`, an update stalled at 2.2% where a fresh run converged.
 - Updates were not tried in object stores, on Ray, with large manifests, two at once, or under cuts of the network.
 
 ## Inputs and learning
@@ -49,9 +48,21 @@ An outside record of 70 minutes, with 11 seeds, 5,021 jobs and about 200 faults,
 - An undo copies the old confidence, so a full quota may keep a cancelled job from ending.
 - `user list` cannot show that a recovery has lost a new token's replacement of a leaked one.
 - The rule for wild values cut a small island's recall from 0.85 to 0.77.
-- By reading, a greater branch of a recovery that returns with its quorum drops the other's suspension of tokens.
 - `test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing` failed once at a load of about 100 on 32 cores: a node sent `join` to the stand-in. The first came before any greeting, so it rested on the killed node's last one. The test now counts from when each node has greeted the stand-in.
 - `test_a_job_that_waits_for_disk_names_what_could_be_forgotten` failed in the same run. Its job fitted, and had waited only while a new leader took two ended jobs for active. Now an upload takes the room.
-- `--min-area 5` under `never_beside` made 151 forbidden contacts in one map that had none. By reading, a legend's unknown keys are ignored, so a misplaced rule would vanish.
 - A repeated `POST /v1/jobs` gets 400 once its input is deleted, and a `Client` with relative paths breaks after `chdir`.
 - By reading, `repair` sizes all shards of a result alike, and `level` always copies from the fullest holder, so one dead link may stall a move.
+
+## From the work on 0.6.0
+
+- `test_each_chunk_is_asked_for_once_and_an_absent_one_never` failed once on an overloaded machine, with 1.12 requests a chunk where 1.1 are allowed. The cause is unknown. With 48 copies on twelve cores, 6020ab01 and 87b68db4 each gave 1.024 in all their 24 runs.
+- After the update that merges a map of 0.5.0 again, two more updates with unchanged inputs woke 8 and 5 tiles, and changed 8 and 21 pixels. A fresh map woke none. The cause is unknown.
+- A repeated `--key` on a cluster still finds the old job after an edit that keeps a file's size and time. Such an edit during a job shows only at the next update.
+- A map can be any user's input once its job is forgotten and its `.seamline` folder is removed.
+- A machine that returns from the other side of a recovery has 15 s to reach the leader and 30 s to read its records. After that its jobs are unknown until it has imported them.
+- In a script with keys, a repeat of `learn --validate` writes its weights again, and a repeat of an update that is older than the last 127 is refused.
+- `predict` cannot see the mode of a PyTorch module inside a plain function.
+- If another run takes a confidence's name just after the map's commit, the map is published without it and the run fails. An intent that 0.5.0 left pending is ignored, and not finished.
+- A geostationary full disc refuses `--min-area` in hectares, and a feature that lies partly beyond a projection's horizon is refused.
+- An update's `unmerged_patches` is only tested from above, so a count of 0 would pass.
+- The sums of large Zarrs have not been tried on a cluster under faults. `SEAMLINE_SINGLY_PINNED_FILES=0` turns them on for small inputs.

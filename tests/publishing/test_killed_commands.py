@@ -78,6 +78,46 @@ def test_a_killed_writer_leaves_a_map_where_names_cannot_be_exchanged(disk, nigh
     assert (disk.path / "map.tif").exists()
 
 
+@needs_strace
+def test_a_map_that_a_killed_writer_has_left_absent_is_refused_or_put_in_place(disk, nights):
+    disk.publish("map.tif", nights[0])
+    subprocess.run(
+        meddling(disk, nights[1], renameat2="error=EINVAL", linkat="signal=KILL:when=2"), capture_output=True
+    )
+    reader = disk.run(*nights[0].command, "--previous", disk.url("map.tif"), "-o", disk.url("other.tif"))
+    assert reader.returncode == 2 and "map.tif" in reader.stderr
+    jobs.output_of(disk.run(*nights[1].command, "--update", "-o", disk.url("map.tif")))
+    assert nights_shown(disk.path / "map.tif", nights) == ["night1"]
+
+
+def kill_between_the_confidence_and_the_map(store, nights):
+    jobs.output_of(store.run(*with_confidence(store, nights[0], "map.tif")))
+    is_fatal = lambda it: it.command == "PUT" and it.key == ".seamline/sure.tif/log/00000006.json"
+    assert store.kill_at(is_fatal, *with_confidence(store, nights[1], "map.tif"))
+
+
+def digests(store):
+    now, found = store.now(), []
+    for name in "map.tif", "sure.tif":
+        with rasterio.open(now / name) as raster:
+            found.append(raster.tags()["SEAMLINE_DIGEST"])
+    return found
+
+
+@pytest.mark.known_bug("X750", fails_with="assert of_map == of_confidence")
+def test_a_killed_writer_leaves_a_map_and_a_confidence_of_one_run(store, nights):
+    kill_between_the_confidence_and_the_map(store, nights)
+    of_map, of_confidence = digests(store)
+    assert of_map == of_confidence
+
+
+def test_an_update_starts_from_the_map_that_belongs_to_its_confidence(store, nights):
+    kill_between_the_confidence_and_the_map(store, nights)
+    _, committed = digests(store)
+    jobs.output_of(store.run(*with_confidence(store, nights[1], "map.tif"), "--update"))
+    assert digests(store) == [committed, committed]
+
+
 def test_a_killed_writer_leaves_a_zarr_in_a_store_that_all_can_read(store, nights):
     store.publish("map.zarr", nights[0])
     is_fatal = lambda it: it.command == "PUT" and it.key == "map.zarr/.zattrs"

@@ -242,14 +242,29 @@ def children(cluster):
 
 
 def test_crashes_of_nodes_and_of_their_children_fail_no_job_whose_input_was_uploaded(folders, long_work):
+    """The job has no last round, so it outlasts the crashes however long they take."""
     cluster = folders().up("--nodes", 4, "--threads", 2, roots=())
-    client = cluster.follow(*long_work.arguments)
+    model_and_tile, expected = long_work.arguments[:3], long_work.expected
+    client = cluster.follow(*model_and_tile, *ENDLESS)
+
+    def children_of_the_running_job():
+        assert client.process.poll() is None, client.end()[1]
+        return children(cluster)
+
     for name in list(cluster.pids):
         client.advance(3)
         cluster.kill(name)
         cluster.start(name)
-        os.kill(rig.until(lambda: children(cluster), "a child")[0], signal.SIGKILL)
-    cluster.finish(client, long_work.expected)
+        os.kill(rig.until(children_of_the_running_job, "a child")[0], signal.SIGKILL)
+    rounds = max(len(expected.rounds), cluster.status(client.id())["saved_round"] + rig.BEYOND_THE_WINDOW)
+    if rounds > len(expected.rounds):
+        expected = jobs.label(*model_and_tile, "--tolerance", 0, "--max-rounds", rounds, "--patience", rounds)
+    client.wait_for("round", rounds)
+    assert client.seen("round")[:rounds] == expected.rounds
+
+    cluster.ask("cancel", client.id())
+    client.end()
+    assert jobs.check.Grid(model_and_tile[0]).score(cluster.fetch(client.id())) == max(event["score"] for event in client.seen("round"))
     rig.until(lambda: not children(cluster), "the children to end")
 
 

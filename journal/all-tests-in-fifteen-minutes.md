@@ -69,6 +69,14 @@ No core was idle when we looked, in the eleventh minute, and a fifth of the time
 
 One test failed, `test_the_reason_why_a_job_waits_names_nobody_elses`. Its job fitted on the disk, and by reading it had waited only while a new leader took an ended job for active. Now an upload takes the room, and the reason must name the disk. It then passed 20 times side by side.
 
+## A test that waited in vain for a child
+
+A whole run of 5b98322a failed once, in `test_crashes_of_nodes_and_of_their_children_fail_no_job_whose_input_was_uploaded`. The test restarts a node and then kills any node's child, and for 300 s it found none. The nodes' logs were not kept. The same commit had passed a whole run an hour before.
+
+Rounds had just reached the client, and a running job always has children, so the job must have ended. Either it had run through its 400 rounds while the test was held up, or it had failed. **We do not know which.** The job takes 75 CPU seconds on eight threads, so the first needs a stall of ten seconds or more in the restart or in the client. In 326 repeats of the crashes, at loads of 40 to 140, no job failed, no restart took more than a few seconds, and the last crash came at about round 12 to 40.
+
+The test now crashes a job that has no last round, and compares at least 400 rounds, with their digests, to those of one process. So the first cause is gone. If it was the second, the test will fail again, at once and with the job's reason.
+
 ## What is left
 
 `wavefront` takes over three minutes of one core to compile with debug assertions, and every Rust test waits for it. If a run is too long, look at that first, and then at `pip`, which installs on one core.

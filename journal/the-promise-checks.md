@@ -150,8 +150,9 @@ Each was one cluster on a fresh seed, beside builds and the whole suite, at a lo
 | 773848d8 | 3246979 | 7 | `swapped_disks`, `recovery_beside_a_quorum`, `troubled_merge` | 803 | 3 | 656 | 42,919 | None |
 | 2b2cd067 | 2724839 | 3, 4 workers, a store | Eight kinds out of `workers`, `fleet`, `store`, `troubled_store` and `kill` | 343 | 8 | 468 | 22,731 | None |
 | 2b2cd067 | 2106354 | 5, 4 workers, a store | `missing_mount`, `hung_output_of_one`, `power_cut_with_the_outputs`, `store_outage`, `troubled_store`, `leader_lost_with_workers` | 494 | 7 | 554 | 27,698 | **`good_requests_are_served`, 12,242 times**, through the check's own fault |
+| 87b68db4 | 874382 | 7, 4 workers, a store | None of them in the store itself | 220 | 5 | 567 | 17,462 | None |
 
-The last two ran the code of that commit from just before it was rebased. The sums of large Zarrs and the one form of scores came later, and are in no record yet.
+The runs of 2b2cd067 had the code of that commit from just before it was rebased. The sums of large Zarrs and the one form of scores came later, and are first in the run of 87b68db4.
 
 All the breaches of the third run are refusals of one model, `learn-chunks-883885-9-16-4-17`. The check had drawn a graph in which only one class is annotated, and 0.5.0 refuses it too. A client repeated that command for the rest of the run, so the load was not the usual one.
 **The check is not mended yet:** `catalogue` in `tools/history/work.py` must draw again when a graph to learn from has only one class.

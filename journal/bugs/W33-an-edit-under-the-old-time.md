@@ -24,6 +24,23 @@ A file whose two times are equal has no entry, so the proofs of 0.5.0 still fit 
 | To doubt files that have changed since the job began, by the clock | A file server's clock may lag, and a folder that is renamed into place keeps its files' old times |
 | A change time for each file in the manifest | Its parts would get other names after a `chmod`, so a lost part could not be made again. Instead, beyond 2,048 files, those in one cell of a mesh share a sum |
 
-**What it does not cover.** A request with the `--key` of an earlier job finds that job, since a cluster keeps no hashes of a shared input. A file that is edited in this way *during* a job, before the job opens it, is read as it is then. In both cases the map's proof has the earlier change time, so the next update reads that file.
+**A key, and a running job.** That first fix left two cases. A request with the `--key` of an earlier job found that job, and a file that was edited during a job, before a worker opened it, was read as it was then. Both need a hash from before the edit, which every node can see.
 
-**The tests** are `test_an_edit_is_noticed_though_the_time_of_its_file_is_put_back` and `test_a_chmod_a_hard_link_or_a_copy_with_the_same_bytes_is_no_change`.
+So the node that opens a request hashes its files on disks (`io::blob::contents`), and puts the hashes into the spec with the change times that it saw.
+
+| | When the change time has moved |
+|---|---|
+| A worker, or a painter of confidences, opens a file | It hashes the file once. If the hash differs, the job's step fails with the file's name (`job::guarded`) |
+| A request repeats a key | The hashes of both requests are compared. If either has none, the request is refused, with the commands that fetch the earlier job |
+
+The opening only marks the job whose hash differs, and does not fail. Otherwise a Python process that still held the earlier job could not begin a new one on the edited file. The chunks of a graph had no change times in their description, and have one digest of them now.
+
+| Not taken | Why |
+|---|---|
+| To hash inputs of any size | One node would read terabytes from a file server before the job could start. The limits are 1 GiB, 2,048 files, and 64 MiB for a window |
+| To call it an edit if the inode, the mode, the owner and the links are all unchanged | `chmod -R` moves the change time of files that have that mode already, and would end a long job |
+| To hash again, at the end, the tiles whose files are in doubt, and compare with their `input_hash` | It has no limit of size, and is the way to go on. But it would have to be written for labels, marginals, graphs and learning in turn, and inside the commit of an output |
+
+**What is left.** Beyond those limits, a file that is edited in this way before a worker opens it is read as it is then. A tile that was read before the edit and wakes after it still ends the job by its own hash, and the next update reads the file. A repeat that uploads what the first request read in place, or the reverse, is refused after a `chmod`.
+
+**The tests** are in `tests/test_input_versions.py`, `tests/cluster/test_repeated_commands.py` and `job::spec`.

@@ -73,7 +73,8 @@ def plant(folder, monkeypatch, misbehave, everywhere=False):
     rig.write_frustrated(model, SIDE, seed=3)
     header = (model / "scores.npy").stat().st_size - SIDE * SIDE * LABELS * 2
     (folder / "venom.c").write_text(VENOM)
-    byte = f"(offset<{header}?-1:offset)" if everywhere else header + (80 * SIDE + 112) * LABELS * 2
+    # No tile's read begins in the header. That with which a submission hashes the file does.
+    byte = f"(offset<{header}?-1:{'offset' if everywhere else header + (80 * SIDE + 112) * LABELS * 2})"
     defines = {"BYTE": byte, "MISBEHAVE": misbehave, "ARMED": f'"{folder}/armed"'}
     flags = [f"-D{name}={value}" for name, value in defines.items()]
     subprocess.run(["cc", "-shared", "-fPIC", *flags, "-o", folder / "venom.so", folder / "venom.c"], check=True)

@@ -4,6 +4,8 @@ import json
 import os
 from pathlib import Path
 
+import pytest
+
 import jobs
 import rasters
 import rig
@@ -62,3 +64,65 @@ def test_a_job_is_found_after_a_chmod_of_its_input(folders, tmp_path):
     assert (jobs.output_of(submit(cluster, path, *rasters.LOGITS)), post()) == first and first[1][0] == 200
     os.utime(path, (10**9, 10**9))
     assert post()[0] == 400
+
+
+def write_under_the_old_time(path, content, at=0):
+    with path.open("r+b") as file:
+        file.seek(at)
+        file.write(content)
+    os.utime(path, (10**9, 10**9))
+
+
+def test_a_key_finds_its_job_only_while_the_bytes_of_its_input_are_the_same(folders, tmp_path):
+    cluster = folders().up("--nodes", 1, "--threads", 1)
+    path = Path(rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 256, 256)[1]))
+    original = path.read_bytes()
+    write_under_the_old_time(path, original)
+    job = jobs.output_of(submit(cluster, path, *rasters.LOGITS))
+    cluster.ask("watch", job.strip())
+    write_under_the_old_time(path, bytes(64), at=20_000)
+    assert "another model" in submit(cluster, path, *rasters.LOGITS).stderr
+    assert "another model" in submit(cluster, path, *rasters.LOGITS, "--upload").stderr
+    fetch = (
+        "fetch",
+        job.strip(),
+        "--cluster",
+        cluster.folder,
+        "-o",
+        tmp_path / "map.tif",
+        "--confidence",
+        tmp_path / "sure.tif",
+    )
+    assert "has changed" in jobs.run(*fetch).stderr
+    path.unlink()
+    path.touch()
+    write_under_the_old_time(path, original)
+    assert jobs.output_of(submit(cluster, path, *rasters.LOGITS)) == job
+    jobs.succeed(*fetch)
+
+
+def test_an_input_that_is_too_large_to_compare_finds_no_job_once_it_is_in_doubt(folders, tmp_path):
+    cluster = folders().up("--nodes", 1, "--threads", 1)
+    path = Path(rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 32, 32)[1]))
+    os.truncate(path, 2 << 30)
+    job = jobs.output_of(submit(cluster, path, *rasters.LOGITS))
+    assert jobs.output_of(submit(cluster, path, *rasters.LOGITS)) == job
+    alone = "label", path, *rasters.LOGITS, "--threads", 1, "--state", tmp_path / "state", "-o", tmp_path / "map.npy"
+    jobs.succeed(*alone)
+    path.chmod(0o444)
+    refusal = submit(cluster, path, *rasters.LOGITS)
+    assert refusal.returncode == 2 and f"seamline fetch {job.strip()}" in refusal.stderr
+    jobs.succeed(*alone)
+
+
+@pytest.mark.known_bug("W33", fails_with="the edit went unnoticed")
+def test_an_edit_of_a_huge_input_is_noticed_by_whoever_opens_it_afterwards(folders, tmp_path):
+    cluster = folders().up("--nodes", 1, "--threads", 1)
+    path = Path(rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 256, 256)[1]))
+    os.truncate(path, 2 << 30)
+    write_under_the_old_time(path, b"")
+    job = jobs.output_of(submit(cluster, path, *rasters.LOGITS)).strip()
+    cluster.ask("watch", job)
+    write_under_the_old_time(path, bytes(64), at=20_000)
+    fetch = "fetch", job, "--cluster", cluster.folder, "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif"
+    assert jobs.run(*fetch).returncode != 0, "the edit went unnoticed"

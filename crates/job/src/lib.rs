@@ -19,6 +19,7 @@
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units, with the engine that made them |
 //! | `contained` | A panic that ends its job and not the node |
+//! | `guarded` | A file that was edited under its old size and time, which ends its job |
 //! | `untyped` | Limits on the parts of a request that may be any JSON |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `merging` | Further rounds, in which small patches join their neighbours |
@@ -36,6 +37,7 @@ mod engine;
 mod evaluate;
 mod file_survey;
 mod goal;
+mod guarded;
 mod likeness;
 mod masked;
 mod merging;

@@ -3,18 +3,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use seamline_io::Contents;
 use seamline_io::memory::{self, Admitted};
 use seamline_model::{InputError, Program, Wrapped};
 use seamline_raster::{Inputs, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::contained::{Contained, attempt};
+use crate::guarded::{Guarded, contents_of};
 use crate::masked::Masked;
 use crate::merging::{MergedParent, Merging};
 use crate::sourced::{Sourced, Units};
 use crate::update::{FetchBlob, Members};
 use crate::{
-    About, Backdrop, Blobs, Form, Goal, Likeness, Model, NoBlobs, Opened, Overflow, Settings, Task, Upload, engine,
+    About, Backdrop, Blobs, Form, Goal, Likeness, Model, NoBlobs, Opened, Overflow, Reading, Settings, Task, Upload,
+    engine,
 };
 
 /// What [`Spec::open`] gives, and the memory that the model keeps.
@@ -32,6 +35,9 @@ pub struct Spec {
     pub source: Source,
     /// What is to be done with it.
     pub task: Task,
+    /// The bytes that its files had when it was submitted, as far as those are known.
+    #[serde(default, skip_serializing_if = "Contents::is_empty")]
+    pub contents: Contents,
 }
 
 /// Where a job's model is.
@@ -117,7 +123,14 @@ impl Source {
 impl Spec {
     /// Completes the settings with their defaults.
     pub fn new(source: Source, goal: Goal, settings: &Settings) -> Result<Spec, InputError> {
-        Ok(Spec { engine: engine().into(), task: Task::new(goal, settings, &source.about())?, source })
+        let task = Task::new(goal, settings, &source.about())?;
+        Ok(Spec { engine: engine().into(), task, source, contents: Contents::default() })
+    }
+
+    /// Holds the job to the bytes that its files have now, if it reads them from a disk.
+    pub fn with_contents(self, reading: &Reading) -> Result<Spec, InputError> {
+        let contents = self.source.shared().map(|model| contents_of(model, reading)).transpose()?;
+        Ok(Spec { contents: contents.unwrap_or_default(), ..self })
     }
 
     /// The same spec always gives the same bytes.
@@ -143,7 +156,8 @@ impl Spec {
     /// Reads a submission's spec, which may be [in blobs](Overflow).
     pub fn load(spec: &[u8], blobs: &dyn Blobs) -> Result<Spec, InputError> {
         if let Some(spec) = spec.strip_prefix(UNPINNED) {
-            return seamline_io::unpinned::decoding(|| Spec::load(spec, blobs));
+            let spec = seamline_io::unpinned::decoding(|| Spec::load(spec, blobs))?;
+            return Ok(Spec { contents: Contents::default(), ..spec });
         }
         let Some(overflow) = Overflow::of(spec) else { return Spec::decode(spec) };
         let (text, _room) = overflow.fetch(blobs)?;
@@ -164,7 +178,7 @@ impl Spec {
             Some(about) => Source::Foreign(about.into(), whole.ok().and_then(|it| it.backdrop()).map(Box::new)),
             None => whole?,
         };
-        Ok(Spec { engine, source, task })
+        Ok(Spec { engine, source, task, contents: Contents::default() })
     }
 
     /// The names of the blobs that the cluster must keep for it.
@@ -204,7 +218,10 @@ impl Spec {
     ) -> Result<Arc<dyn Program>, InputError> {
         // The runtime asks these on a thread whose panic would end the node, so they are tried here first.
         let outline = |program: &Arc<dyn Program>| _ = (program.tiles(), program.lag(), program.needs());
-        attempt(|| self.assemble(open()?, blobs).inspect(outline)).map_err(InputError::Invalid)?
+        let guard = self.contents.guard();
+        let program = attempt(|| self.assemble(open()?, blobs).inspect(outline)).map_err(InputError::Invalid)?;
+        guard.check()?;
+        Ok(Arc::new(Wrapped(Guarded { program: program?, guard })))
     }
 
     /// The model, and the memory that reading it takes on each thread.
@@ -291,5 +308,44 @@ impl Spec {
             admitted,
         });
         Ok(Arc::new(Wrapped(Contained(program))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use seamline_model::Lockstep;
+
+    use super::*;
+
+    #[test]
+    fn a_running_job_tells_an_edit_under_the_old_time_from_a_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let array = folder.path().join("scores.zarr");
+        fs::create_dir(&array).unwrap();
+        let metadata = r#"{"zarr_format": 2, "shape": [2, 32, 32], "chunks": [2, 32, 32], "dtype": "<f4", "order": "C",
+            "compressor": null, "filters": null, "fill_value": 0}"#;
+        fs::write(array.join(".zarray"), metadata).unwrap();
+        let write = |score: f32| {
+            // Change times move only with the ticks of the kernel's clock.
+            std::thread::sleep(Duration::from_millis(20));
+            let scores = (0..2048).flat_map(|i| if i < 1024 { score } else { -1.0 }.to_le_bytes());
+            fs::write(array.join("0.0.0"), Vec::from_iter(scores)).unwrap();
+            File::open(array.join("0.0.0")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        };
+        write(2.0);
+        let reading: Reading = serde_json::from_str(r#"{"scores": "logits", "trust_input": true}"#).unwrap();
+        let model = Model::describe(array.to_str().unwrap(), &reading, Goal::Label, &Settings::default()).unwrap();
+        let spec = Spec::new(Source::Shared(model.into()), Goal::Label, &Settings::default()).unwrap();
+        let spec = spec.with_contents(&reading).unwrap().encode();
+        let run_after_writing = |score| {
+            let program = Spec::decode(&spec).unwrap().program(Arc::new(NoBlobs)).unwrap();
+            write(score);
+            Lockstep::run(&*program).map(drop)
+        };
+        assert!(run_after_writing(2.0).is_ok());
+        assert!(matches!(run_after_writing(-2.0), Err(InputError::Changed(why)) if why.contains("0.0.0")));
     }
 }

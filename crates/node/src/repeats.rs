@@ -6,8 +6,8 @@ use std::num::NonZeroU64;
 use seamline_job::Goal;
 use seamline_protocol::JobStatus;
 
-use crate::api::{Error, JobRequest, JobView};
-use crate::request_hashes::RequestHashes;
+use crate::api::{Error, Input, JobRequest, JobView};
+use crate::request_hashes::{Likeness, RequestHashes};
 use crate::service::{Intent, Service};
 use crate::submission::key_of;
 
@@ -23,7 +23,7 @@ impl Service {
         if !matches!(refusal, Error::Invalid(_) | Error::Unreadable(_)) || !hashes.know_model() {
             return Err(refusal);
         }
-        self.job_for(request).await?.filter(|job| hashes.are_met_by(job)).ok_or(refusal)
+        self.job_for(request).await?.filter(|job| hashes.compare(job) == Likeness::Same).ok_or(refusal)
     }
 
     /// A repeat passes the check, so that its client uploads nothing.
@@ -38,14 +38,26 @@ impl Service {
     /// and the job may have replaced the weights which it started from.
     async fn repeated_once_opened(&self, request: &JobRequest) -> Result<Option<JobStatus>, Error> {
         let may_be_warm = request.goal == Goal::Learn && request.output.is_some();
-        if !may_be_warm && RequestHashes::of(request).know_model() {
+        if !may_be_warm && matches!(request.model, Input::Uploaded(_)) {
             return Ok(None);
         }
         let key = key_of(&self.user.claim(request.priority)?, request);
         let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
         let description = self.prepare(request.clone(), Intent::Check).await?.description;
         let hashes: RequestHashes = serde_json::from_slice(&description).unwrap_or_default();
-        Ok((hashes.are_met_by(&job) || (may_be_warm && hashes.start_from_result_of(&job))).then_some(job))
+        match hashes.compare(&job) {
+            Likeness::Same => Ok(Some(job)),
+            _ if may_be_warm && hashes.start_from_result_of(&job) => Ok(Some(job)),
+            // One process alone has compared all that its job has read, by the log in its state folder.
+            Likeness::InDoubt if self.peers.is_none() => Ok(Some(job)),
+            Likeness::InDoubt => Err(Error::Invalid(format!(
+                "that key belongs to job {0}, whose input may have changed: some files have the same size and time but \
+                 another change time, and they are too many or too large to compare. If they were only copied, linked or \
+                 given other permissions, run `seamline watch {0}` and `seamline fetch {0}`; otherwise give a new key",
+                job.job
+            ))),
+            Likeness::Other => Ok(None),
+        }
     }
 
     /// See [`Service::submit_with_usual_lifetime`].

@@ -1,6 +1,6 @@
 //! What tells whether two requests ask for the same job, however their models travel.
 
-use seamline_job::Source;
+use seamline_job::Spec;
 use seamline_protocol::JobStatus;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -13,16 +13,49 @@ use crate::api::{Input, JobRequest, done};
 pub(crate) struct RequestHashes {
     task_hash: String,
     output_hash: Option<String>,
-    /// That of the files' names and versions, if the client has described them.
+    /// That of the files' names, versions and change times, if the client has described them.
     files_hash: Option<String>,
     /// That of their content, if it has uploaded that.
     upload_hash: Option<String>,
     /// See [`seamline_job::About::data_and_start`]. It is known once the model has been opened.
     #[serde(skip_serializing_if = "Option::is_none")]
     data_and_start: Option<(String, Option<String>)>,
-    /// That of the files' names and versions, whoever has described them. It is known once the model has been opened.
+    /// What is known of files that were not uploaded, once the model has been opened.
     #[serde(skip_serializing_if = "Option::is_none")]
-    found_files_hash: Option<String>,
+    found: Option<FoundFiles>,
+}
+
+/// Hashes of a model's files, whoever has described them.
+#[derive(Serialize, Deserialize)]
+struct FoundFiles {
+    /// Of their names and versions.
+    versions: String,
+    /// The same with their change times.
+    change_times: String,
+    /// Of their bytes, unless those were too many to read.
+    contents: Option<u64>,
+}
+
+/// How a request compares with the job of its key.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Likeness {
+    Same,
+    /// Only its files' change times differ, and nothing tells whether their bytes do.
+    InDoubt,
+    Other,
+}
+
+impl FoundFiles {
+    /// The change times raise doubt, and the bytes decide.
+    fn compare(&self, first: &FoundFiles) -> Likeness {
+        match self.contents.zip(first.contents) {
+            _ if self.versions != first.versions => Likeness::Other,
+            _ if self.change_times == first.change_times => Likeness::Same,
+            Some((now, then)) if now == then => Likeness::Same,
+            Some(_) => Likeness::Other,
+            None => Likeness::InDoubt,
+        }
+    }
 }
 
 pub(crate) fn hash_of(value: &impl Serialize) -> String {
@@ -50,7 +83,7 @@ impl RequestHashes {
     pub fn of(request: &JobRequest) -> RequestHashes {
         let (files_hash, upload_hash) = match &request.model {
             Input::Named(_) => (None, None),
-            Input::Described(model) => (Some(hash_of(&without_change_times(model))), None),
+            Input::Described(model) => (Some(hash_of(model)), None),
             Input::Uploaded(upload) => (upload.described_as.clone(), Some(hash_of(&upload.nameless()))),
         };
         let task_hash = hash_of(&(&request.engine, request.goal, &request.config));
@@ -60,14 +93,18 @@ impl RequestHashes {
             files_hash,
             upload_hash,
             data_and_start: None,
-            found_files_hash: None,
+            found: None,
         }
     }
 
     /// The same with what only its opened model tells.
-    pub fn with_model(self, model: &Source) -> RequestHashes {
-        let found_files_hash = self.upload_hash.is_none().then(|| hash_of(&without_change_times(model)));
-        RequestHashes { data_and_start: model.about().data_and_start(), found_files_hash, ..self }
+    pub fn with_spec(self, Spec { source, contents, .. }: &Spec) -> RequestHashes {
+        let found = self.upload_hash.is_none().then(|| FoundFiles {
+            versions: hash_of(&without_change_times(source)),
+            change_times: hash_of(source),
+            contents: contents.hash(),
+        });
+        RequestHashes { data_and_start: source.about().data_and_start(), found, ..self }
     }
 
     /// Whether the request is the job's own, but for starting from the weights which that has published since.
@@ -86,15 +123,17 @@ impl RequestHashes {
     }
 
     /// Whether the job gives all that the request asks for.
-    pub fn are_met_by(&self, job: &JobStatus) -> bool {
+    pub fn compare(&self, job: &JobStatus) -> Likeness {
         let first: RequestHashes = serde_json::from_slice(&job.description).unwrap_or_default();
-        let has_model = match (&self.upload_hash, &first.upload_hash) {
-            (Some(now), Some(then)) => now == then,
-            _ if self.found_files_hash.is_some() => self.found_files_hash == first.found_files_hash,
-            _ => self.files_hash.is_some() && self.files_hash == first.files_hash,
-        };
-        has_model
-            && self.task_hash == first.task_hash
-            && (self.output_hash.is_none() || self.output_hash == first.output_hash)
+        let same_if = |is_same| if is_same { Likeness::Same } else { Likeness::Other };
+        if self.task_hash != first.task_hash || (self.output_hash.is_some() && self.output_hash != first.output_hash) {
+            return Likeness::Other;
+        }
+        match (self.upload_hash.as_ref().zip(first.upload_hash.as_ref()), self.found.as_ref().zip(first.found.as_ref()))
+        {
+            (Some((now, then)), _) => same_if(now == then),
+            (_, Some((now, then))) => now.compare(then),
+            _ => same_if(self.files_hash.is_some() && self.files_hash == first.files_hash),
+        }
     }
 }

@@ -84,7 +84,7 @@ pub(crate) fn survey_files(
 }
 
 fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Checked, Error> {
-    let spec = request.spec()?;
+    let spec = request.spec()?.with_contents(&request.reading)?;
     let title = seamline_protocol::shortened(&spec.source.about().name);
     let outline = Outline::of(&*spec.program(blobs)?);
     let names = spec.blobs();
@@ -93,7 +93,7 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
     blobs.extend(made.iter().map(|blob| BlobId::of(blob)));
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| serde_json::to_vec(to).expect("it came as JSON").into());
-    let hashes = RequestHashes::of(&request).with_model(&spec.source);
+    let hashes = RequestHashes::of(&request).with_spec(&spec);
     let stored = StoredDescription { shown: Description::new(&request, &spec)?, hashes };
     let description = serde_json::to_vec(&stored).expect("it is JSON").into();
     if let (Input::Named(_), Source::Shared(model)) = (&request.model, &spec.source) {

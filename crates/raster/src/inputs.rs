@@ -95,6 +95,11 @@ impl Inputs {
         self.names.is_empty() && self.packed.is_empty() && self.ranges.is_empty()
     }
 
+    /// Whether [`Inputs::for_each_name`] leaves none out.
+    pub fn has_all_names(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
     /// Visits each name, but for those of a mosaic that has only ranges.
     pub fn for_each_name(&self, mut visit: impl FnMut(&Path) -> Result<(), InputError>) -> Result<(), InputError> {
         self.names.iter().try_for_each(|name| visit(name.as_ref()))?;

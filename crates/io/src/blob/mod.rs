@@ -1,6 +1,7 @@
 //! Bytes at an offset: all that the readers ask of the place where input is kept.
 
 mod cache;
+mod contents;
 mod maps;
 mod reads;
 mod writes;
@@ -16,6 +17,7 @@ use seamline_model::InputError;
 
 use crate::{access, pulse};
 use cache::Runs;
+pub use contents::{ContentGuard, Contents};
 pub use maps::Witness;
 pub use reads::ReadLog;
 use writes::Watch;
@@ -106,6 +108,7 @@ impl Files for Directory {
         let file = access::open(&path).map_err(|error| unreadable(&name, &error))?;
         let watch = Watch::new(&file);
         let opened = file.metadata().map_err(|error| unreadable(&name, &error))?;
+        contents::note_opening(&name, &file, &opened).map_err(|error| unreadable(&name, &error))?;
         cache::forbid_readahead(&file);
         Ok(Some(Arc::new(OpenFile { name, path, file: file.into(), opened, watch, is_cold: false.into() })))
     }

@@ -62,6 +62,7 @@ pub struct Conditionals {
     /// That of its weights.
     ground: Option<Ground>,
     isa: Isa,
+    guard: Option<Arc<seamline_io::ContentGuard>>,
 }
 
 impl Confidence for Conditionals {
@@ -70,9 +71,13 @@ impl Confidence for Conditionals {
     }
 
     fn of_labels(&self, measure: Measure, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
-        if measure == Measure::Trust {
-            return self.trust(rect, labels);
-        }
+        let found = if measure == Measure::Trust { self.trust(rect, labels) } else { self.confidence(rect, labels) };
+        self.guard.as_ref().map_or(Ok(()), |guard| guard.check()).and(found)
+    }
+}
+
+impl Conditionals {
+    fn confidence(&self, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
         let mut vicinity = self.ground.filter(|it| !it.has_fallback).map(|_| Vicinity::around(rect, self.grid.shape()));
         let read = vicinity.as_ref().map_or(rect, |it| it.rect);
         let mut squares: Vec<_> = rects::parts(read, SQUARE, SQUARE).collect();
@@ -123,15 +128,14 @@ impl Confidence for Conditionals {
         }
         Ok(confidence)
     }
-}
 
-impl Conditionals {
     /// Opens a job's model.
     pub fn open(spec: &Spec, blobs: Arc<dyn Blobs>) -> Result<Conditionals, InputError> {
-        let model = spec.source.about();
+        let (model, guard) = (spec.source.about(), spec.contents.guard());
         let (opened, reading_bytes) = spec.open(blobs)?;
+        guard.check()?;
         let grid = opened.grid().ok_or_else(|| InputError::Invalid(format!("{} is not a grid", model.name)))?;
-        Ok(Conditionals { reading_bytes, ..Conditionals::new(grid.clone(), &model)? })
+        Ok(Conditionals { reading_bytes, guard: Some(guard), ..Conditionals::new(grid.clone(), &model)? })
     }
 
     /// How far beyond the tiles whose model has changed a measure may change.
@@ -155,6 +159,7 @@ impl Conditionals {
             hole,
             ground: model.ground,
             isa: seamline_io::chosen_isa()?,
+            guard: None,
         })
     }
 

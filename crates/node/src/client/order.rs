@@ -12,7 +12,7 @@ use seamline_protocol::BlobId;
 
 use super::{Client, Place};
 use crate::api::{Error, EstimateView, Input, JobId, JobRequest};
-use crate::request_hashes::{hash_of, without_change_times};
+use crate::request_hashes::hash_of;
 
 const PIECES_IN_FLIGHT: usize = 4;
 const PARTS_IN_FLIGHT: usize = 16;
@@ -62,7 +62,7 @@ impl Client {
             let refusal =
                 format!("{} is too large to upload; try larger tiles, or a path that every node can read", about.name);
             let mut plan = Upload::plan(&opened, about, &task).ok_or(Error::Refused(refusal))?;
-            plan.described_as = Some(hash_of(&without_change_times(model)));
+            plan.described_as = Some(hash_of(model));
             request.model = Input::Uploaded(plan.clone().into());
             let names = vec![Vec::new(); plan.pieces() as usize].into();
             transfer = Some(Transfer { source: Arc::new((plan, opened)), names });

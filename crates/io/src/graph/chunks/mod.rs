@@ -45,6 +45,9 @@ pub struct Chunks {
     seams: Seams,
     /// A digest of each chunk's fingerprint, short enough that tens of thousands fit in a submission.
     stamps: Vec<u32>,
+    /// One digest of their [change times](Blob::change_time), which are no part of their versions.
+    #[serde(default)]
+    change_times: u32,
     #[serde(skip, default = "crate::unpinned::is_wanted")]
     is_unpinned: bool,
 }
@@ -93,8 +96,12 @@ fn open_file(path: &str, name: &str) -> Result<Arc<dyn Blob>, InputError> {
 }
 
 fn stamp(file: &dyn Blob) -> Result<u32, InputError> {
-    let fingerprint = serde_json::to_vec(&Fingerprint::take("", file)?).expect("a fingerprint is JSON");
-    Ok(u32::from_le_bytes(*blake3::hash(&fingerprint).as_bytes().first_chunk().expect("a hash is longer")))
+    Ok(short_hash(&Fingerprint::take("", file)?))
+}
+
+fn short_hash(value: &impl Serialize) -> u32 {
+    let text = serde_json::to_vec(value).expect("it is JSON");
+    u32::from_le_bytes(*blake3::hash(&text).as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 /// The number of chunks in the folder at `path`.
@@ -140,13 +147,18 @@ impl Chunks {
 
     fn survey(path: &str, precision: Precision, memory_bytes: u64, is_whole: bool) -> Result<Chunks, InputError> {
         crate::allow_many_files();
-        let stamps = (0..count(path)?).map(|index| stamp(&*open_file(path, &file_name(index))?));
-        let stamps: Vec<u32> = stamps.collect::<Result<_, _>>()?;
+        let (mut stamps, mut change_times) = (Vec::new(), Vec::new());
+        for index in 0..count(path)? {
+            let file = open_file(path, &file_name(index))?;
+            stamps.push(stamp(&*file)?);
+            change_times.push(file.change_time());
+        }
         let mut graph = Chunks {
             path: path.to_owned(),
             header: Header::default(),
             seams: Seams::default(),
             stamps,
+            change_times: short_hash(&change_times),
             is_unpinned: false,
         };
         graph.header.rounding.lift = precision.lift;

@@ -2,13 +2,14 @@
 from __future__ import annotations
 
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from . import _native
+from ._errors import Failed
 
 Array = np.ndarray[Any, Any]
 
@@ -50,8 +51,18 @@ def windows(height: int, width: int, rows: int, columns: int) -> Iterator[Window
             yield Window(top, left, min(rows, height - top), min(columns, width - left))
 
 
+def runs_of(flags: Array) -> list[list[int]]:
+    """With the flags numbered row by row, the first of each run that is set, and the first after that run."""
+    edges = np.flatnonzero(np.diff(flags.ravel(), prepend=False, append=False))
+    return list(edges.reshape(-1, 2).tolist())
+
+
 class ChunkedArray:
     """A Zarr array of version 2 with the axes (bands, y, x). Each chunk is a square with all the bands."""
+
+    METADATA_FILE = ".zarray"
+    GROUP_FILES: Sequence[str] = (".zmetadata", ".zgroup")
+    """Those that make a group of it."""
 
     def __init__(self, name: str, side: int) -> None:
         self.folder = _native.Folder(name)
@@ -68,15 +79,44 @@ class ChunkedArray:
         missing = [(0, 0), (0, self.side - values.shape[1]), (0, self.side - values.shape[2])]
         return self.folder.put(self.key(top, left), np.pad(values, missing).tobytes(), zstd=True)
 
+    def put_chunk(self, window: Window, chunk: _native.Chunk) -> bytes | None:
+        """Gives its tail, unless somebody has written it already."""
+        return self.folder.put_chunk(self.key(window.top, window.left), chunk)
+
+    def find(self, rows: int, columns: int) -> Array:
+        """Whether each chunk has been written, by rows and columns."""
+        return np.frombuffer(self.folder.find_chunks(rows, columns), bool).reshape(rows, columns)
+
+    def remove(self, windows: Iterable[Window]) -> None:
+        self.folder.remove([self.key(window.top, window.left) for window in windows])
+
+    def file_of(self, window: Window) -> str:
+        return f"{self.folder.name}/{self.key(window.top, window.left)}"
+
+    def stored(self, window: Window) -> bytes:
+        """The compressed chunk that has this window, or nothing."""
+        return self.folder.get(self.key(window.top, window.left)) or b""
+
+    def tail(self, window: Window) -> bytes:
+        """The last bytes of that, which include its checksum."""
+        return self.folder.tail(self.key(window.top, window.left))
+
     def get_bytes(self, window: Window) -> Array:
         """The chunk of an array of bytes that has this window, and has been written."""
-        return self.as_bytes(self.folder.get(self.key(window.top, window.left), zstd=True) or b"", window)
+        return self.decode(self.stored(window), window)
+
+    def decode(self, stored: bytes, window: Window) -> Array:
+        try:
+            return self.as_bytes(_native.decompress(stored), window)
+        except ValueError as error:
+            raise Failed(f"{self.file_of(window)} is damaged ({error}); remove it, and repeat the call") from None
 
     def as_bytes(self, content: bytes, window: Window) -> Array:
         return np.frombuffer(content, np.uint8).reshape(-1, self.side, self.side)[:, : window.height, : window.width]
 
-    def stored_bytes(self, window: Window) -> int:
-        return len(self.folder.get(self.key(window.top, window.left)) or b"")
+    def attributes(self) -> dict[str, Any]:
+        """Those that it was first finished with, if it has been."""
+        return dict(json.loads(self.folder.get(".zattrs") or "{}"))
 
     def finish(self, shape: Sequence[int], kind: Any, attributes: dict[str, Any]) -> None:
         """Makes it an array."""
@@ -86,6 +126,12 @@ class ChunkedArray:
     def metadata(self, shape: Sequence[int], kind: Any, attributes: dict[str, Any]) -> dict[str, Any]:
         """The files that make it an array, in the order in which to write them."""
         return {".zattrs": attributes, ".zarray": array_metadata(shape, [shape[0], self.side, self.side], kind)}
+
+    def finish_group(
+        self, group: _native.Folder, variable: str, metadata: dict[str, Any], coordinates: dict[str, Coordinate]
+    ) -> None:
+        """Makes it the only variable of a group."""
+        finish_group(group, variable, metadata, coordinates, {})
 
 
 def array_metadata(shape: Sequence[int], chunk: Sequence[int], kind: Any) -> dict[str, Any]:

@@ -82,6 +82,7 @@ def run_predict(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     parser.add_argument("--threads", type=int, help="the cores for the network [default: all that it may use]")
     parser.add_argument("--aoi", help="a vector file with the polygons to cover")
     parser.add_argument("--aoi-layer", help="the layer, if that file has several")
+    parser.add_argument("--shards", action=argparse.BooleanOptionalAction, help="[default: over 268 megapixels]")
     parser.add_argument("--update", action="store_true", help="make only the windows whose image has changed")
     parser.add_argument("--trust-input", action="store_true", help="take an image or logits that look like a mistake")
     print("wrote", predict(**vars(parser.parse_args(words))))

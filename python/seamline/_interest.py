@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from . import _native
-from ._chunks import Array, Window
+from ._chunks import Array, Window, runs_of
 from ._drawn import area_in
 from ._errors import BadInput
 from ._ground import Ground, library
@@ -59,8 +59,7 @@ class Interest:
 
     def runs(self) -> list[list[int]]:
         """The number of the first window of each run that it touches, and of the first after that run."""
-        edges = np.flatnonzero(np.diff(self.is_touched, prepend=False, append=False))
-        return list(edges.reshape(-1, 2).tolist())
+        return runs_of(self.is_touched)
 
     def limit(self, part: Window, has_data: Array) -> Array:
         """Those of a window's pixels with data that lie in it."""

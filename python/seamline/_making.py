@@ -20,6 +20,7 @@ from ._interest import Interest
 from ._networks import Batched, Network
 from ._outputs import Verdict, as_floats, judge_logits, to_chunk
 from ._predictions import Plan, Predictions
+from ._shards import SHARDS_AT_ONCE
 from ._stamps import digest_of_input, stamp_of
 
 # So many more windows are under way if they wait for a remote store, or if a GPU leaves the cores free for them.
@@ -38,6 +39,8 @@ class Purpose(enum.Enum):
     """To make a window, and drop it."""
     SURVEY = enum.auto()
     """To find the stamp that the stored window has if it is up to date."""
+    PACK = enum.auto()
+    """To pack the staged windows of a shard, which is then the task's part."""
 
 
 @dataclass(frozen=True)
@@ -80,14 +83,18 @@ class Maker:
         depth = 2 * self.workers * size + WINDOWS_WAITING * (self.is_remote or size > 1)
         pending: collections.deque[Future[Task]] = collections.deque()
         with ExitStack() as stack:
-            storing, reading, inferring = (ThreadPoolExecutor(count) for count in (depth, depth, self.workers))
+            threads = depth, depth, self.workers, min(self.workers, SHARDS_AT_ONCE)
+            storing, reading, inferring, packing = map(ThreadPoolExecutor, threads)
             # What has been made is still stored after a fault, so that a later run need not make it again.
             stack.callback(storing.shutdown)
+            stack.callback(packing.shutdown, cancel_futures=True)
             stack.callback(reading.shutdown, cancel_futures=True)
             stack.callback(inferring.shutdown, cancel_futures=True)
             while batch := list(itertools.islice(tasks, size)):
                 if batch[0].purpose is Purpose.SURVEY:
                     pending.extend(reading.submit(self.survey, task) for task in batch)
+                elif batch[0].purpose is Purpose.PACK:
+                    pending.extend(packing.submit(self.pack, task) for task in batch)
                 else:
                     inputs = [reading.submit(self.read_with_digest, task.part) for task in batch]
                     outputs = inferring.submit(self.infer, batch, inputs)
@@ -103,6 +110,10 @@ class Maker:
 
     def survey(self, task: Task) -> Task:
         return replace(task, stamp=stamp_of(digest_of_input(*self.read(task.part)), self.store.tail(task.part)))
+
+    def pack(self, task: Task) -> Task:
+        self.store.pack(task.part)
+        return task
 
     def infer(self, batch: Sequence[Task], inputs: list[Future[Digested]]) -> Outputs:
         values, flags, digests = zip(*(future.result() for future in inputs), strict=True)

@@ -15,7 +15,7 @@ from . import _native
 from ._chunks import Window
 from ._errors import Error, Failed
 from ._interest import Interest
-from ._making import Input, Maker, Task, read_window
+from ._making import Input, Maker, Purpose, Task, read_window
 from ._networks import Head, Network, as_function, for_sending
 from ._predictions import Plan, Predictions
 from ._torch import torch_threads
@@ -95,7 +95,7 @@ class Dealer:
             self.resize_at = time.monotonic() + RESIZE_SECONDS
 
     def send(self, group: list[Task]) -> Any:
-        parts = [] if self.setup.image else [task.part for task in group]
+        parts = [] if self.setup.image else [task.part for task in group if task.purpose is not Purpose.PACK]
         inputs = {part: self.read(part) for part in parts}
         return self.remote.remote(self.setup, group, inputs)
 

@@ -15,14 +15,16 @@ import threading
 import uuid
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 
 from . import _native
 from ._calls import log
-from ._chunks import Array, ChunkedArray, Coordinate, Window, finish_group, put_json
+from ._chunks import Array, ChunkedArray, Coordinate, Window, put_json, runs_of
 from ._errors import BadInput, Failed
+from ._shards import ShardedArray, shard_side
 
 Georeference = tuple[str | None, Sequence[float] | None]
 
@@ -40,6 +42,8 @@ UPDATES_FOLDER = "updates"
 ROUNDING = 2
 # The window on which a known network is checked is picked from among so many that are not blank.
 PROBE_CANDIDATES = 16
+# An image of more pixels than these is stored in shards, unless the caller says otherwise.
+UNSHARDED_PIXELS_MAX = 1 << 28
 
 START_AFRESH = "remove it, or name another output"
 
@@ -64,6 +68,8 @@ class Plan:
     """The windows that it touches, by `Interest.runs`. The engine's reader expects just these."""
     network_output: str | int | None = None
     """Which of the network's outputs the caller has named."""
+    shards: bool | None = False
+    """Whether its chunks are packed into shards. A run that does not care has None."""
 
     def has_network_of(self, saved: dict[str, Any]) -> bool:
         names = {"version": self.version, "network_version": self.network_version}
@@ -96,9 +102,26 @@ class Predictions:
         if is_taken and not self.saved:
             raise BadInput(f"{self.name} holds something else already; {START_AFRESH}")
         self.is_group = not self.saved or is_of_a_group(self.saved)
-        self.array = ChunkedArray(f"{self.name}/{VARIABLE}" if self.is_group else self.name, plan.window)
+        self.shard = self._shard_side()
+        array = f"{self.name}/{VARIABLE}" if self.is_group else self.name
+        self.array = ChunkedArray(array, plan.window)
+        if self.shard:
+            self.array = ShardedArray(array, plan.window, self.shard, self.name, lambda: self._wanted)
         self._lock, self._has_noted_change = threading.Lock(), False
         self._check_is_unmixed()
+
+    def _shard_side(self) -> int:
+        """In pixels. It is 0 for a store without shards."""
+        if self.saved:
+            return int(self.saved.get("shard_side", 0))
+        is_large = math.prod(self.plan.image_shape[1:]) > UNSHARDED_PIXELS_MAX
+        return shard_side(self.plan.window) * (is_large if self.plan.shards is None else self.plan.shards)
+
+    def _adopt_plan(self) -> None:
+        """Another run may have begun the store since this one chose its layout."""
+        self.saved = self._read_plan()
+        if self._shard_side() != self.shard:
+            raise BadInput(f"{self.name} was begun with another shards= by a call beside this one; {START_AFRESH}")
 
     def _check_is_unmixed(self) -> None:
         if self.folder.has(MIXED_FILE) and not self.is_finished():
@@ -138,8 +161,8 @@ class Predictions:
             raise BadInput(
                 f"{self.name} is older than 0.4.0, and cannot tell which windows have changed; {START_AFRESH}"
             )
-        if content := self.array.folder.get(".zattrs"):
-            before, now = json.loads(content), placing(georeference)
+        if before := self.array.attributes():
+            now = placing(georeference)
             if any(before.get(key) != now.get(key) for key in ("crs", "GeoTransform")):
                 raise BadInput(f"{self.name} was made of an image that lies elsewhere; {START_AFRESH}")
 
@@ -160,17 +183,17 @@ class Predictions:
         note(is_removing=True)
         if len(stale):
             self._withdraw_array()
-        self.array.folder.remove([self.array.key(part.top, part.left) for part in map(self.window, stale)])
+        self.array.remove(map(self.window, stale))
         note(is_removing=False)
 
     def _withdraw_array(self) -> None:
         """Undoes `finish`, since other readers would take a missing window for one without data."""
         # That mark counts only in a store that has never been finished.
-        self.folder.remove([MIXED_FILE] * self.is_finished() + [".zmetadata", ".zgroup"])
-        self.array.folder.remove([".zarray"])
+        self.folder.remove([MIXED_FILE] * self.is_finished() + list(self.array.GROUP_FILES))
+        self.array.folder.remove([self.array.METADATA_FILE])
 
     def tail(self, part: Window) -> bytes:
-        return self.array.folder.tail(self.array.key(part.top, part.left))
+        return self.array.tail(part)
 
     def is_wanted(self) -> Array:
         """Whether each window is to have a chunk."""
@@ -178,6 +201,10 @@ class Predictions:
         for first, end in self.runs:
             is_wanted[first:end] = True
         return is_wanted
+
+    @cached_property
+    def _wanted(self) -> Array:
+        return self.is_wanted().reshape(self.rows, self.columns)
 
     def number(self, part: Window) -> int:
         return part.top // self.plan.window * self.columns + part.left // self.plan.window
@@ -189,10 +216,11 @@ class Predictions:
 
     def find_stored(self) -> Array:
         """Whether each window has its chunk."""
-        self.saved = self.saved or self._read_plan()
+        if not self.saved:
+            self._adopt_plan()
         if not self.saved:
             return np.zeros(self.rows * self.columns, bool)
-        return np.frombuffer(self.array.folder.find_chunks(self.rows, self.columns), bool)
+        return self.array.find(self.rows, self.columns).ravel()
 
     def vouches(self) -> bool:
         """Whether all chunks that have been found so far are known to be of this run's network."""
@@ -216,14 +244,17 @@ class Predictions:
         candidates = list(itertools.islice(varied, PROBE_CANDIDATES))
         # A window without data is 0 whatever the network, and any other says more.
         candidates = candidates or heapq.nlargest(1, stored, key=lambda number: bool(values(number).any()))
-        return int(max(candidates, key=lambda number: self.array.stored_bytes(self.window(number))))
+        return int(max(candidates, key=lambda number: len(self.array.stored(self.window(number)))))
 
     def begin(self, classes: int) -> int:
         """Saves the plan, unless there is one. Returns the number of classes that the store has."""
         with self._lock:
             if not self.saved:
-                put_json(self.folder, PLAN_FILE, asdict(self.plan) | {"classes": classes, "variable": VARIABLE})
-                self.saved = self._read_plan()
+                plan = asdict(self.plan) | {"classes": classes, "variable": VARIABLE, "shards": self.shard > 0}
+                if isinstance(self.array, ShardedArray):
+                    plan |= {"shard_side": self.shard, "shard_runs": runs_of(self.array.shards_with(self._wanted))}
+                put_json(self.folder, PLAN_FILE, plan)
+                self._adopt_plan()
         return int(self.saved["classes"])
 
     def put(self, part: Window, chunk: _native.Chunk, is_stored: bool, is_check: bool) -> bytes | None:
@@ -233,20 +264,30 @@ class Predictions:
                 if not (self.plan.has_network_of(self.saved) or self._has_noted_change):
                     self.folder.put(CHANGED_FILE, b"")
                     self._has_noted_change = True
-            if tail := self.array.folder.put_chunk(self.array.key(part.top, part.left), chunk):
+            if tail := self.array.put_chunk(part, chunk):
                 return tail
+        self._compare(part, self.array.as_bytes(chunk.content(), part), is_check)
+        return None
+
+    def _compare(self, part: Window, probabilities: Array, is_check: bool = False) -> None:
         stored = self.array.get_bytes(part)
-        probabilities = self.array.as_bytes(chunk.content(), part)
         if (np.maximum(stored, probabilities) - np.minimum(stored, probabilities)).max() > ROUNDING:
             if not is_check:
                 self.folder.put(MIXED_FILE, b"")
             raise BadInput(
                 f"{self.name} was begun with another network or image, which gave other values on {part}; {START_AFRESH}"
             )
-        return None
+
+    def unpacked(self) -> list[Window]:
+        """The shards that are yet to be packed."""
+        return self.array.unpacked() if isinstance(self.array, ShardedArray) else []
+
+    def pack(self, shard: Window) -> None:
+        assert isinstance(self.array, ShardedArray)
+        self.array.pack(shard, self._compare)
 
     def is_finished(self) -> bool:
-        return self.array.folder.has(".zarray")
+        return self.array.folder.has(self.array.METADATA_FILE)
 
     def finish(self, georeference: Georeference, has_holes: bool) -> None:
         """A hole is 0 in every class. That is no fill value, or xarray would mask each class that is merely unlikely."""
@@ -262,7 +303,7 @@ class Predictions:
             # With a plan of its own, the array is still a store if it is moved out of the group.
             put_json(self.array.folder, PLAN_FILE, {key: it for key, it in saved.items() if key != "variable"})
             files = self.array.metadata(shape, np.uint8, attributes)
-            finish_group(self.folder, VARIABLE, files, centres(georeference, *shape[1:]), {})
+            self.array.finish_group(self.folder, VARIABLE, files, centres(georeference, *shape[1:]))
             return
         self.array.finish(shape, np.uint8, attributes)
         crs, transform = _native.Reader(self.name).georeference

@@ -7,11 +7,13 @@
 //! | `results` | What a result in memory keeps of its input, and its way into a file |
 //! | `loan` | A NumPy array as a raster |
 //! | `raster` | The engine's readers and stores |
+//! | `file` | Parts of a file, for the shards of `predict` |
 //! | `legend`, `vectors` | Its reader of legends, and its way to vector files at URLs |
 
 mod buffer;
 mod call;
 mod chunk;
+mod file;
 mod jobs;
 mod legend;
 mod loan;
@@ -57,6 +59,7 @@ mod _native {
         arguments_of,
         call::Call,
         chunk::{Chunk, Spares},
+        file::{File, decompress, index_checksum},
         jobs::{Cluster, Places, create_credentials, run},
         legend::read_legend,
         loan::{Loan, array_axes, array_coding, array_georeference, band_places},

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_io::{Staged, names};
 use seamline_model::InputError;
 
-use super::{Place, Remote};
+use super::{Object, Place, Remote};
 
 /// A folder, at a path or in an object store, in which the first writer of each file wins.
 ///
@@ -25,9 +25,14 @@ impl WriteOnceFolder {
         self.0.to_string()
     }
 
+    /// A file, if it has been written.
+    pub fn open(&self, file: &str) -> Result<Option<Object>, InputError> {
+        self.0.join(file).open()
+    }
+
     /// Whether a file has been written.
     pub fn has(&self, file: &str) -> Result<bool, InputError> {
-        Ok(self.0.join(file).open()?.is_some())
+        Ok(self.open(file)?.is_some())
     }
 
     /// Visits the paths, from there, of all files under one of its folders, which need not exist.

@@ -18,14 +18,18 @@ struct Plan {
     window: u64,
     /// With the windows numbered row by row, the first of each run that is made, and the first after it.
     runs: Vec<[u64; 2]>,
+    /// If the windows are packed into shards, the same two for those.
+    shard_side: Option<u64>,
+    shard_runs: Option<Vec<[u64; 2]>>,
 }
 
 impl Plan {
     fn left_out(&self, [rows, columns]: &[Range<u64>; 2]) -> u64 {
+        let (side, runs) = self.shard_side.zip(self.shard_runs.as_ref()).unwrap_or((self.window, &self.runs));
         let in_row = |row: u64| {
-            let before = row.saturating_mul(self.image_shape[2].div_ceil(self.window.max(1)));
+            let before = row.saturating_mul(self.image_shape[2].div_ceil(side.max(1)));
             let [start, end] = [columns.start, columns.end].map(|column| before.saturating_add(column));
-            let near = self.runs[self.runs.partition_point(|run| run[1] <= start)..].iter();
+            let near = runs[runs.partition_point(|run| run[1] <= start)..].iter();
             let made = near.take_while(|run| run[0] < end).map(|run| run[1].min(end).saturating_sub(run[0].max(start)));
             made.fold(end - start, u64::saturating_sub)
         };

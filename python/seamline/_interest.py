@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
@@ -41,6 +42,8 @@ class Interest:
     def __post_init__(self) -> None:
         shapely, self.columns = library("shapely"), -(-self.width // self.side)
         count = -(-self.height // self.side) * self.columns
+        self.lock = threading.Lock()
+        """GEOS builds a prepared shape's index at its first use, so only one thread may use the canvas."""
         self.is_touched, self.is_covered = np.zeros((2, count), bool)
         for first in range(0, count, WINDOWS_AT_ONCE):
             rows, columns = np.divmod(np.arange(first, min(first + WINDOWS_AT_ONCE, count))[:, None], self.columns)
@@ -50,8 +53,11 @@ class Interest:
             self.is_touched[first + tree.query(self.shapes, "intersects")[1]] = True
             self.is_covered[first + tree.query(self.shapes, "contains_properly")[1]] = True
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, lock=threading.Lock())
+
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "canvas"}
+        return {name: value for name, value in vars(self).items() if name not in ("canvas", "lock")}
 
     @cached_property
     def canvas(self) -> Canvas:
@@ -65,5 +71,6 @@ class Interest:
         """Those of a window's pixels with data that lie in it."""
         if self.is_covered[part.top // self.side * self.columns + part.left // self.side]:
             return has_data
-        near = np.flatnonzero(library("shapely").intersects(self.canvas.footprint(part), self.shapes))
-        return np.asarray(has_data & (self.canvas.topmost(near.tolist(), part) >= 0))
+        with self.lock:
+            near = np.flatnonzero(library("shapely").intersects(self.canvas.footprint(part), self.shapes))
+            return np.asarray(has_data & (self.canvas.topmost(near.tolist(), part) >= 0))

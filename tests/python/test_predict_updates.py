@@ -2,6 +2,8 @@
 
 import subprocess
 import sys
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -15,6 +17,7 @@ import corpus
 import rasters
 import seamline
 from seamline import _native
+from seamline._polygons import Canvas
 from seamline._predictions import Predictions
 from test_vector_inputs import box, draw
 
@@ -186,6 +189,22 @@ def test_an_area_has_the_whole_images_values_and_the_pixels_that_label_gives_it(
     for store, area in [("p.zarr", None), ("whole.zarr", "county.geojson")]:
         with pytest.raises(seamline.BadInput, match="was begun with aoi"):
             seamline.predict(Network(), image, store, aoi=area, update=True, **GRID)
+
+
+def test_only_one_thread_at_a_time_uses_an_areas_prepared_shapes(monkeypatch):
+    """X710. Two of them in GEOS at once can crash the process."""
+    topmost, lock, calls = Canvas.topmost, threading.Lock(), []
+
+    def alone(*arguments):
+        assert lock.acquire(blocking=False)
+        calls.append(time.sleep(0.01))
+        found = topmost(*arguments)
+        lock.release()
+        return found
+
+    monkeypatch.setattr(Canvas, "topmost", alone)
+    seamline.predict(Network(), rasters.write("image.tif", IMAGE), "p.zarr", aoi=county(), workers=4, **GRID)
+    assert len(calls) > 8
 
 
 def test_an_area_is_updated_on_ray(cloud):

@@ -35,3 +35,9 @@ A unit test runs a corner of a huge model at two levels of compression, and comp
 ## Later: tokens, not text
 A changed comment stranded every running job, and so did the number of a patch release. The hash now covers the sources' tokens, without doc comments and modules of tests, and leaves out the release's number and the crate `publish`. It takes 0.4 s.
 It would be tempting to leave out `store` and the writers of rasters too. But a fix in `store` can change which bytes a job reads, and the writers share a crate with the readers, so nothing would notice if a program came to call them.
+
+## Later still: the store, and the tests
+A job of an hour should outlive a fix to how a store is reached, and most security updates are to its libraries for TLS and HTTP. So `store` and all that only it uses are left out after all. It delivers the bytes of a pinned version, and what they mean is decided above it.
+Also left out are three modules of `job` that only look at results or rights, the files of unit tests, their libraries, and the lines of the workspace's manifest about other crates. Before, a new crate or a new test made a new engine.
+
+The writers of rasters stay in. No program calls them, but the pieces of one map are painted on many nodes, and those must agree on every byte.

@@ -202,6 +202,14 @@ def test_no_crate_has_an_import_cycle(crate):
     graphlib.TopologicalSorter(imports_between_modules(files)).prepare()
 
 
+def test_no_code_that_counts_for_the_fingerprint_uses_a_module_that_does_not():
+    script = (ROOT / "crates/job/build.rs").read_text()
+    onlookers = set(re.findall(r'"(\w+)"', re.search(r"const ONLOOKERS: .*", script)[0]))
+    imports = imports_between_modules({path.as_posix().partition("src/")[2]: code for path, code in code_of("job")})
+    assert onlookers and onlookers <= set(imports)
+    assert [module for module, used in imports.items() if used & onlookers and module not in onlookers] == []
+
+
 @pytest.mark.parametrize("back", ["crate::a::A", "use crate::{A, b};", "use super::super::A;"])
 def test_a_cycle_would_be_seen(back):
     files = {"lib.rs": "mod a; mod b; pub use a::A;", "a.rs": "use crate::b::B;", "b/c.rs": back}

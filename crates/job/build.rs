@@ -2,7 +2,8 @@
 //!
 //! That is the code of this crate and of the workspace's crates below it, the locked release of every library that they
 //! use, the features chosen for those, and the flags for C code. So nobody has to remember to raise a version. Comments,
-//! layout, unit tests, the release's number and the crates that only publish results do not count.
+//! layout, tests and their libraries, the release's number, and the code that is named below do not count. The writers of
+//! results do, since several nodes paint one map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -10,8 +11,11 @@ use std::path::{Path, PathBuf};
 
 use proc_macro2::{Delimiter, Spacing, TokenStream, TokenTree};
 
-/// It takes finished files, and no program calls it.
-const PUBLISHING: &str = "seamline-publish";
+/// These crates only move bytes: finished files to their places, and an input's from the version to which it is pinned.
+const CARRIERS: [&str; 2] = ["seamline-publish", "seamline-store"];
+
+/// These modules of this crate only look at results or at rights. `tests/test_repository.py` checks that no other uses them.
+const ONLOOKERS: [&str; 3] = ["evaluate", "file_survey", "sketch"];
 
 /// A package of `Cargo.lock`.
 #[derive(Default)]
@@ -30,25 +34,35 @@ fn main() {
     let mut add = |text: &str| {
         hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
     };
-    add(&settings_in(&root.join("Cargo.toml")));
+    let needed = needed_by(env!("CARGO_PKG_NAME"), &packages);
+    let is_needed = |line: &&str| line.split(' ').next().is_some_and(|key| key == "edition" || needed.contains(key));
+    read(&root.join("Cargo.toml")).lines().filter(is_needed).for_each(&mut add);
     add(&settings_in(&root.join(".cargo/config.toml")));
-    for name in needed_by(env!("CARGO_PKG_NAME"), &packages) {
+    for name in needed {
         for package in &packages[name] {
             add(name);
             match package.checksum {
                 Some(checksum) => add(checksum),
                 None => {
-                    let folder = root.join("crates").join(name.trim_start_matches("seamline-"));
-                    add(&settings_in(&folder.join("Cargo.toml")));
-                    for path in files_in(&folder.join("src")) {
+                    add(&settings_in(&folder_of(name).join("Cargo.toml")));
+                    let sources = folder_of(name).join("src");
+                    let is_onlooker =
+                        |path: &Path| ONLOOKERS.iter().any(|it| path == sources.join(it).with_extension("rs"));
+                    let counts = |path: &&PathBuf| !(name == env!("CARGO_PKG_NAME") && is_onlooker(path));
+                    for path in files_in(&sources).iter().filter(counts) {
                         // A file that is not Rust yet is for the compiler to complain of.
-                        add_code(read(&path).parse().unwrap_or_default(), &mut add);
+                        add_code(read(path).parse().unwrap_or_default(), &mut add);
                     }
                 }
             }
         }
     }
     println!("cargo::rustc-env=SEAMLINE_ENGINE={}", &hasher.finalize().to_hex()[..16]);
+}
+
+/// That of one of the workspace's crates.
+fn folder_of(name: &str) -> PathBuf {
+    Path::new("..").join(name.trim_start_matches("seamline-"))
 }
 
 /// A file's text, with the same line endings on every system.
@@ -58,10 +72,15 @@ fn read(path: &Path) -> String {
     String::from_utf8_lossy(&bytes).replace("\r\n", "\n")
 }
 
-/// A manifest without its comments, and without the line that has the release's number.
+/// A manifest without its comments, and without the libraries of its tests.
 fn settings_in(path: &Path) -> String {
-    let release = concat!("version = \"", env!("CARGO_PKG_VERSION"), "\"");
-    let counts = |line: &&str| !line.is_empty() && !line.starts_with('#') && *line != release;
+    let mut is_for_tests = false;
+    let counts = |line: &&str| {
+        if line.starts_with('[') {
+            is_for_tests = *line == "[dev-dependencies]";
+        }
+        !is_for_tests && !line.is_empty() && !line.starts_with('#')
+    };
     read(path).lines().filter(counts).collect::<Vec<_>>().join("\n")
 }
 
@@ -106,11 +125,14 @@ fn add_code(code: TokenStream, add: &mut impl FnMut(&str)) {
     }
 }
 
-/// The Rust files below a folder, in the order of their names.
+/// The Rust files below a folder, in the order of their names, but for those of modules of tests.
 fn files_in(folder: &Path) -> BTreeSet<PathBuf> {
     let mut files = BTreeSet::new();
     for entry in fs::read_dir(folder).unwrap_or_else(|error| panic!("{}: {error}", folder.display())) {
         let path = entry.expect("a folder of sources can be listed").path();
+        if path.file_stem().is_some_and(|name| name == "tests") {
+            continue;
+        }
         if path.is_dir() {
             files.extend(files_in(&path));
         } else if path.extension().is_some_and(|ending| ending == "rs") {
@@ -146,8 +168,13 @@ fn needed_by<'a>(name: &'a str, packages: &BTreeMap<&'a str, Vec<Package<'a>>>) 
     let mut needed = BTreeSet::new();
     let mut pending = vec![name];
     while let Some(name) = pending.pop() {
-        if name != PUBLISHING && needed.insert(name) {
-            pending.extend(packages[name].iter().flat_map(|package| &package.dependencies));
+        if CARRIERS.contains(&name) || !needed.insert(name) {
+            continue;
+        }
+        for Package { checksum, dependencies } in &packages[name] {
+            // For our own crates, the lock also lists the libraries of their tests.
+            let manifest = checksum.is_none().then(|| settings_in(&folder_of(name).join("Cargo.toml")));
+            pending.extend(dependencies.iter().filter(|it| manifest.as_ref().is_none_or(|text| text.contains(**it))));
         }
     }
     needed

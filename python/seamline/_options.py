@@ -49,6 +49,7 @@ class Options(TypedDict, total=False):
     forget_after: str
     token_file: Place
     priority: Literal["low", "normal", "high"]
+    max_cores: int
     upload: bool
     key: str
 

@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 import jobs
 import network
 import rig
@@ -27,7 +25,6 @@ def test_a_second_priority_gives_a_user_no_more_time(up, tmp_path):
     assert after[1] - before[1] < 1.13 * (after[0] - before[0])
 
 
-@pytest.mark.known_bug("C404", fails_with="no room to remember this job")
 def test_a_small_worker_that_joins_takes_no_room_away(up, tmp_path):
     cluster = up(3, "--memory", "8GiB", "--disk", "1000GiB")
     options = {

@@ -40,6 +40,8 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// How often a leaving node says that it still waits for its vote to move.
 const REMIND_EVERY: Duration = Duration::from_secs(20);
 
+const LOOK_FOR_IDLENESS_EVERY: Duration = Duration::from_secs(1);
+
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 
 /// A running node. To drop it is to crash it, which is always safe.
@@ -134,6 +136,15 @@ impl Node {
     /// Waits until an operator asks this node to [leave](Node::leave).
     pub async fn asked_to_drain(&self) {
         self.drain.asked().await;
+    }
+
+    /// Waits until this node has had nothing to do for so long.
+    pub async fn idle_for(&self, time: Duration) {
+        loop {
+            let idle = self.driver.look(|node| node.idle_time()).await.unwrap_or_default();
+            let Some(rest) = time.checked_sub(idle) else { return };
+            tokio::time::sleep(rest.clamp(LOOK_FOR_IDLENESS_EVERY, 60 * LOOK_FOR_IDLENESS_EVERY)).await;
+        }
     }
 
     /// Waits until another node's folder has taken the place of this one's, and says so. The node and its etcd must then stop.

@@ -112,6 +112,7 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
         output,
         voids: voids(&spec, outline.tiles),
         readers: request.share.iter().cloned().collect(),
+        cores_max: request.max_cores,
     };
     Ok((submission, made))
 }

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of what nodes send each other. A node refuses packets of any other.
-pub const WIRE_VERSION: u8 = 8;
+pub const WIRE_VERSION: u8 = 9;
 
 /// The version of what nodes and etcd keep. Earlier ones are converted, and a node refuses a later one.
 pub const DISK_VERSION: u8 = 7;

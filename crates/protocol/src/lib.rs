@@ -60,7 +60,7 @@
 //! | `transport` | Messages, and their packets |
 //! | `runtime` | A node's clock, its queue of outputs, its disk, and what it knows of the cluster |
 //! | `log` | Saving and loading entries, the replicas that a node keeps, and uploaded input |
-//! | `worker` | The shards that a node runs: scheduling, spilling to disk, and lending tiles to idle nodes |
+//! | `worker` | The shards that a node runs: scheduling, evicting, spilling to disk, and lending tiles to idle nodes |
 //! | `control` | The election, each node's session, and the leader |
 //! | `gateway` | Clients' requests, at any node |
 //! | `node` | Passes each input to its part, and runs the parts in order |

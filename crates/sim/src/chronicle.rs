@@ -10,7 +10,9 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 13] = [
+const RECOVERIES: [(&str, &str); 15] = [
+    ("for the sake of a lost neighbour", "a folded log is recomputed for a lost neighbour"),
+    ("shards are reloaded", "an evicted shard is reloaded"),
     ("the store has lost an entry", "a damaged entry is found in the store"),
     (" is archived", "a job is archived"),
     ("some results is gone", "an archived job is rewound"),

@@ -8,6 +8,7 @@ mod authority;
 mod budget;
 mod decisions;
 mod far_etcd;
+mod fleet;
 mod imports;
 mod lost_input;
 mod marks;
@@ -71,6 +72,7 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
         output: None,
         readers: Default::default(),
         voids: Default::default(),
+        cores_max: None,
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),

@@ -377,6 +377,7 @@ impl Trial {
             output: None,
             readers: Default::default(),
             voids: Voids::sample(source.program.tiles(), is_void),
+            cores_max: None,
         };
         cluster.sources.insert(submission.spec.clone(), source);
         (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));

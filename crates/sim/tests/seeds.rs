@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, FAR_ETCD_SEEDS, FLEET_SEEDS, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep,
-    TURNOVER_SEEDS, Tamper, VOTER_SEEDS, Violation, run,
+    CROWDED_SEEDS, Detail, EVICTING_SEEDS, FAR_ETCD_SEEDS, FLEET_SEEDS, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS,
+    Promise, Sweep, TURNOVER_SEEDS, Tamper, VOTER_SEEDS, Violation, run,
 };
 
 const SEEDS: u64 = 2_000;
@@ -89,6 +89,13 @@ fn with_workers_and_a_store_every_promise_is_kept() {
         ["a request to the store fails", "a name in the store is taken", "a damaged entry is found in the store"];
     let missed: Vec<_> = faults.chain(paths.map(String::from)).filter(|it| !sweep.reached.contains_key(it)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn shards_that_leave_memory_give_the_same_bits_and_keep_every_promise() {
+    let sweep = Sweep::of(EVICTING_SEEDS..EVICTING_SEEDS + 60, 10, None);
+    assert!(sweep.failures.is_empty(), "{sweep}");
+    assert!(sweep.reached["an evicted shard is reloaded"] >= 10, "{sweep}");
 }
 
 #[test]

@@ -80,7 +80,10 @@ pub fn of_ending(done: &Value) -> String {
         add("rounding", format!("to multiples of {step}, which all this allows for"));
     }
     if let Some(seconds) = done["stats"]["seconds"].as_f64() {
-        add("time", format!("{seconds:.2} s"));
+        let core_hours = done["stats"]["core_seconds"].as_f64().map(|seconds| seconds / 3600.0);
+        let work =
+            core_hours.filter(|&hours| hours >= 0.01).map(|hours| format!(", and {hours:.2} core-hours of work"));
+        add("time", format!("{seconds:.2} s{}", work.unwrap_or_default()));
     }
     add("digest", text(&done["digest"]));
     if let Some(warning) = done["warning"].as_str() {

@@ -9,7 +9,7 @@ use seamline_protocol::{Cursor, JobState, JobStatus, Publication, Update};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::Error;
+use super::{Error, ToldCauses};
 
 /// How much of a job's stream a reader has seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
@@ -53,8 +53,8 @@ pub(crate) struct Narrator {
     percent_published: u8,
     /// As of the leader's last answer.
     publisher_waits_for: Option<String>,
-    /// Why publishing is paused, as the reader was last told in this stream.
-    publishing_pause: Option<String>,
+    /// What it has been told in this stream of the present pause.
+    causes: ToldCauses,
     /// The state that the reader was last told of in this stream.
     told: Option<JobState>,
     /// The recovery that it was last told of in this stream.
@@ -70,7 +70,7 @@ impl Narrator {
             is_publishing: false,
             percent_published: 0,
             publisher_waits_for: None,
-            publishing_pause: None,
+            causes: ToldCauses::default(),
             told: None,
             recovered_at: None,
         }
@@ -99,6 +99,7 @@ impl Narrator {
                 events.push(json!({"event": "resumed"}));
             }
             (self.paused, self.told) = (false, None);
+            self.causes.clear();
         }
         if let Some(round) = status.recovered_at.filter(|&round| self.recovered_at != Some(round)) {
             events.push(json!({"event": "recovered", "at_round": round}));
@@ -109,7 +110,10 @@ impl Narrator {
         );
         events.extend(reports.iter().map(|report| parse(report)));
 
-        let is_news = self.told.as_ref() != Some(&status.state);
+        let is_news = match &status.state {
+            JobState::Paused(reason) => self.causes.is_news(reason),
+            state => self.told.as_ref() != Some(state),
+        };
         events.push(match &status.state {
             JobState::Queued(reason) if is_news => json!({"event": "queued", "reason": reason}),
             JobState::Paused(reason) if is_news && standstill.is_some() => {
@@ -150,12 +154,14 @@ impl Narrator {
         }
         let mut events = Vec::new();
         match &pause {
-            Some(reason) if self.publishing_pause != pause => events.push(json!({"event": "paused", "reason": reason})),
+            Some(reason) if self.causes.is_news(reason) => events.push(json!({"event": "paused", "reason": reason})),
             None if self.paused => events.push(json!({"event": "resumed"})),
             _ => {}
         }
         self.paused = pause.is_some();
-        self.publishing_pause = pause;
+        if !self.paused {
+            self.causes.clear();
+        }
         events.push(event);
         events
     }
@@ -212,6 +218,9 @@ pub(crate) fn done(status: &JobStatus) -> Option<Value> {
     event["stats"]["seconds"] = json!(status.elapsed.as_micros() as f64 / 1e6);
     event["stats"]["shards"] = json!(status.shards);
     event["stats"]["wire_bytes"] = json!(status.wire_bytes);
+    if !status.core_time.is_zero() {
+        event["stats"]["core_seconds"] = json!(status.core_time.as_micros() as f64 / 1e6);
+    }
     Some(event)
 }
 

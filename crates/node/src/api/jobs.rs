@@ -58,6 +58,12 @@ pub struct JobRequest {
     /// How much it counts when there is not enough for all, if not as much as its user's jobs usually do.
     #[schema(value_type = Option<String>)]
     pub priority: Option<Priority>,
+    // Off by default, since a job then takes longer. It bounds what an autoscaler rents for the job, so set it on a
+    // cluster that grows by itself. See journal/capping-the-bill.md.
+    /// The most cores that may solve it at a time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
+    pub max_cores: Option<NonZero<u32>>,
     /// The fingerprint of the engine that must run it. By default, that of the node which takes the request.
     pub engine: Option<String>,
     // Off by default, since the nodes must be allowed to write there. Set it if no client will wait for the job. No
@@ -88,6 +94,7 @@ impl JobRequest {
             shards: None,
             rounds_ahead: None,
             priority: None,
+            max_cores: None,
             output: None,
             seen: None,
             engine: Some(seamline_job::engine().into()),

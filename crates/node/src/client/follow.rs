@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::nodes::{broken, send};
 use super::remote::{RETRY_AFTER, RETRY_AFTER_MAX, Remote};
-use crate::api::{Error, JobId, Narrator, Position};
+use crate::api::{Error, JobId, Narrator, Position, ToldCauses};
 
 /// A node says something at least once a second. After this much silence the client tries another.
 const SILENCE_MAX: Duration = Duration::from_millis(2500);
@@ -26,8 +26,9 @@ struct Follower<'a, Sink> {
     job: JobId,
     position: Position,
     sink: Sink,
-    /// The `paused` or `queued` event that still holds. Each new stream begins by repeating it.
-    waiting: Option<Value>,
+    /// The `queued` event that still holds, and the causes of the present pause. Each new stream begins by repeating those.
+    queued: Option<Value>,
+    causes: ToldCauses,
     /// The last `recovered` event, which each new stream repeats too.
     recovered: Option<Value>,
     /// The most of the next round that any node has said is done. A new leader may begin by knowing of none.
@@ -53,7 +54,8 @@ pub(super) async fn follow<E: From<Error>>(
         job,
         position,
         sink,
-        waiting: None,
+        queued: None,
+        causes: ToldCauses::default(),
         recovered: None,
         progress: 0.0,
         published: None,
@@ -123,12 +125,14 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
 
     fn tell(&mut self, event: &Value) -> Result<(), E> {
         match event["event"].as_str() {
-            Some("paused" | "queued") if self.waiting.as_ref() == Some(event) => return Ok(()),
-            Some("paused" | "queued") => self.waiting = Some(event.clone()),
+            Some("paused") if !self.causes.is_news(event["reason"].as_str().unwrap_or_default()) => return Ok(()),
+            Some("paused") => self.queued = None,
+            Some("queued") if self.queued.as_ref() == Some(event) => return Ok(()),
+            Some("queued") => (self.queued, self.causes) = (Some(event.clone()), ToldCauses::default()),
             Some("recovered") if self.recovered.as_ref() == Some(event) => return Ok(()),
             Some("recovered") => self.recovered = Some(event.clone()),
-            Some("resumed") => self.waiting = None,
-            Some("round" | "merging") => (self.waiting, self.progress) = (None, 0.0),
+            Some("resumed") => (self.queued, self.causes) = Default::default(),
+            Some("round" | "merging") => (self.queued, self.causes, self.progress) = Default::default(),
             Some("progress") if event["progress"].as_f64() < Some(self.progress) => return Ok(()),
             Some("publishing") if event["progress"].as_f64() <= self.published => return Ok(()),
             Some("publishing") => self.published = event["progress"].as_f64(),

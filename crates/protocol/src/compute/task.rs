@@ -41,6 +41,8 @@ pub enum Work {
         directives: BTreeMap<Round, Bytes>,
         bug: Option<Bug>,
     },
+    /// Rebuilds the tiles of a shard that was evicted.
+    Reload { layout: Arc<Layout>, log: Vec<Entry>, log_state: LogState, kept: Vec<Tile> },
     /// Asks tiles in turn, until `awake_max` of them have been awake. That keeps tasks short whoever sleeps, so that
     /// more urgent work never waits long.
     Advance { first: u32, loan: Loan, awake_max: usize },
@@ -59,6 +61,7 @@ pub enum Work {
 pub enum Outcome {
     Retried,
     Restored(Arc<Layout>, Restored),
+    Reloaded(Vec<Tile>),
     Advanced(Repayment),
     Surveyed(Option<Survey>),
     /// With the entry, the round's sums. And the survey of the next round.
@@ -70,7 +73,7 @@ impl Task {
     pub fn tiles(&self) -> usize {
         match &self.work {
             Work::Advance { loan, awake_max, .. } => loan.tiles.len().min(*awake_max),
-            Work::Retry(..) | Work::Restore { .. } | Work::Survey { .. } | Work::Seal { .. } => 0,
+            Work::Retry(..) | Work::Restore { .. } | Work::Reload { .. } | Work::Survey { .. } | Work::Seal { .. } => 0,
         }
     }
 
@@ -178,7 +181,7 @@ impl Work {
         match self {
             Work::Retry(shard, _) | Work::Restore { shard, .. } => *shard,
             Work::Advance { loan, .. } => loan.of.shard,
-            Work::Survey { layout, .. } | Work::Seal { layout, .. } => layout.shard,
+            Work::Reload { layout, .. } | Work::Survey { layout, .. } | Work::Seal { layout, .. } => layout.shard,
         }
     }
 
@@ -189,6 +192,9 @@ impl Work {
                 let layout = Arc::new(Layout::new(program, plan, shard));
                 let restored = shard::restore(program, &layout, &log, &directives, bug)?;
                 Ok(Outcome::Restored(layout, restored))
+            }
+            Work::Reload { layout, log, log_state, kept } => {
+                shard::reload(program, &layout, &log, &log_state, kept).map(Outcome::Reloaded)
             }
             Work::Advance { first, loan, awake_max } => advance(program, first, loan, awake_max).map(Outcome::Advanced),
             Work::Survey { layout, tiles, asked, round, directive } => {

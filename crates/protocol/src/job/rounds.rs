@@ -14,6 +14,9 @@ pub struct SavedRound {
     pub digest: u64,
     pub elapsed: Duration,
     pub wire_bytes: u64,
+    /// The time that all nodes' threads had spent on the job by then.
+    #[serde(default)]
+    pub core_time: Duration,
 }
 
 impl SavedRound {

@@ -93,7 +93,7 @@ pub struct State {
     pub caught_up: u32,
     /// The last run that was given up, since the copies of the run before it had come back. `given_up <= rewinds`.
     pub given_up: u32,
-    /// The job has paused for its input, and is known to have got past that only once it has saved so many rounds.
+    /// The job has paused for its input, and is known to have got past that once it has saved so many rounds.
     pub paused_until: Round,
     pub publication: Publication,
     pub sharing: Sharing,

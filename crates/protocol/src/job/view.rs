@@ -3,7 +3,8 @@
 //! A view is advice. No promise rests on it: any node may compute any shard, and only what replicas report from their
 //! disks saves a round. So it is not in etcd, and a new leader simply starts from its own copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
@@ -231,6 +232,24 @@ impl View {
 
     pub fn runner(&self, id: ShardId) -> Option<&Member> {
         self.members.get(self.slot(id)?.runner? as usize)
+    }
+
+    /// The nodes that run any of a run's shards.
+    pub fn runners(&self, run: RunId) -> BTreeSet<Place> {
+        self.slots(run).chunk_by(|a, b| a.runner == b.runner).filter_map(|slots| slots[0].runner).collect()
+    }
+
+    /// A runner's part of so many cores. Each runner has one, and the rest are divided by the runners' further threads. The
+    /// parts add up to the whole, since the leader gives a job no more runners than cores.
+    pub fn share_of_cores(&self, run: RunId, runner: Place, cores: NonZero<u32>) -> u32 {
+        let runners = self.runners(run);
+        let further =
+            |place: &Place| self.members.get(*place as usize).map_or(0, |it| u64::from(it.profile.threads.max(1)) - 1);
+        let (all, before) =
+            (runners.iter().map(further).sum::<u64>(), runners.range(..runner).map(further).sum::<u64>());
+        let rest = u64::from(cores.get()).saturating_sub(runners.len() as u64).min(all);
+        let part_of = |threads: u64| (u128::from(rest) * u128::from(threads) / u128::from(all.max(1))) as u32;
+        1 + part_of(before + further(&runner)) - part_of(before)
     }
 
     pub fn replica_places(&self, id: ShardId) -> &[Place] {

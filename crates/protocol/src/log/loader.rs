@@ -16,6 +16,8 @@ use crate::transport::message::{LogAnswer, LogRequest, Message, Role};
 
 #[derive(Default)]
 struct Loading {
+    /// If the log is wanted to reload an evicted shard, the round before which it is to end.
+    end: Option<Round>,
     /// What has come so far, without a gap.
     log: Vec<Entry>,
     retry: Retry,
@@ -33,6 +35,7 @@ pub struct Loader {
     loadings: BTreeMap<ShardId, Loading>,
     /// The logs that are complete, until their runners are given them.
     pub loaded: Vec<(ShardId, Vec<Entry>, Option<Draft>)>,
+    pub reloaded: Vec<(ShardId, Vec<Entry>)>,
 }
 
 /// The first round that is to be run rather than loaded. A log has neither sums nor directives.
@@ -78,7 +81,14 @@ impl Loader {
         self.pursue(cx, world, of);
     }
 
+    pub fn begin_reload(&mut self, cx: &mut Context, world: &World, of: ShardId, end: Round) {
+        self.abandon(of);
+        self.loadings.insert(of, Loading { end: Some(end), ..Loading::default() });
+        self.pursue(cx, world, of);
+    }
+
     pub fn abandon(&mut self, of: ShardId) {
+        self.reloaded.retain(|(other, _)| *other != of);
         self.loadings.remove(&of);
         self.loaded.retain(|(other, ..)| *other != of);
     }
@@ -86,7 +96,7 @@ impl Loader {
     pub fn take(&mut self, cx: &mut Context, world: &World, source: Address, answer: LogAnswer) {
         let LogAnswer { request: LogRequest { of, from, .. }, entries, more } = answer;
         let Some(loading) = self.loadings.get_mut(&of).filter(|loading| from == end_of(&loading.log)) else { return };
-        let horizon = horizon(world, of);
+        let horizon = loading.end.unwrap_or_else(|| horizon(world, of));
         entries.into_iter().for_each(|entry| loading.add(entry, horizon));
         loading.has_more = more && (from + 1..horizon).contains(&end_of(&loading.log));
         if loading.has_more {
@@ -116,7 +126,8 @@ impl Loader {
         }
     }
 
-    /// Asks for more of a log, until it reaches the last saved round or it is known that no copy does.
+    /// Asks for more of a log, until it reaches the last saved round or it is known that no copy does. A reload waits
+    /// for its own end. If the store has lost an entry before that, the outbox has the runner start again.
     fn pursue(&mut self, cx: &mut Context, world: &World, of: ShardId) {
         let Some(loading) = self.loadings.get_mut(&of) else { return };
         let me = cx.address().clone();
@@ -124,7 +135,12 @@ impl Loader {
         let untried: Vec<&Address> = sources.iter().copied().filter(|&it| !loading.exhausted.contains(it)).collect();
         let is_lost = world.view.slot(of).is_some_and(|slot| slot.lost);
         let from = end_of(&loading.log);
-        if !loading.has_more && (from >= world.view.frontier(of.run) || (is_lost && untried.is_empty())) {
+        if loading.end.is_some_and(|end| from >= end) {
+            self.reloaded.extend(self.loadings.remove(&of).map(|loading| (of, loading.log)));
+        } else if loading.end.is_none()
+            && !loading.has_more
+            && (from >= world.view.frontier(of.run) || (is_lost && untried.is_empty()))
+        {
             let complete = self.loadings.extract_if(of..=of, |_, loading| loading.draft_op.is_none());
             self.loaded.extend(complete.map(|(_, loading)| (of, loading.log, loading.draft)));
         } else if loading.retry.is_due(cx)

@@ -57,6 +57,8 @@ pub struct Outbox {
     last_review: Duration,
     /// The shards whose next entries have nothing to follow. Their runners have to load their logs again.
     pub broken: Vec<ShardId>,
+    /// The rounds before which logs have been confirmed to be durable, until their runners are told.
+    pub confirmed: Vec<(ShardId, Round)>,
 }
 
 impl Unsaved {
@@ -211,6 +213,7 @@ impl Outbox {
         let needed = if world.is_in_store(of.run.job) { 1 } else { cx.config.quorum() };
         if let Some(Reach { durable, .. }) = answers.get(needed - 1) {
             tail.drop_rounds(cx, of.run, ..*durable);
+            self.confirmed.push((of, *durable));
             if *durable >= tail.end {
                 self.open.remove(&of);
                 return;

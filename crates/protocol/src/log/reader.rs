@@ -339,8 +339,11 @@ impl Reader {
                 cx.send(to, Message::Log(LogAnswer { request, entries, more: false }));
             }
             Wish::Borders(seam) => {
-                let is_folded = log.first()?.head.kind.is_folded() && log[0].head.round >= seam.round;
-                send_borders(cx, world, to, seam, end_of(log).checked_sub(1).filter(|_| !is_folded)?, log);
+                if log.first()?.head.kind.is_folded() && log[0].head.round >= seam.round {
+                    cx.send(self.leader.as_ref()?, Message::BordersFolded(seam));
+                } else {
+                    send_borders(cx, world, to, seam, end_of(log) - 1, log);
+                }
             }
             Wish::Outputs(request) => {
                 let outputs = entry::outputs(log, request.round);

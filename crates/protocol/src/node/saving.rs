@@ -23,6 +23,7 @@ impl Node {
                 LogOrder::SaveDraft(of, draft) => drafts.put(cx, of, draft),
                 LogOrder::KeepOutputs(of, outputs) => reader.keep(cx, world, of, outputs, worker.spare_memory()),
                 LogOrder::Load(of) => loader.begin(cx, world, of),
+                LogOrder::Reload(of, end) => loader.begin_reload(cx, world, of, end),
                 LogOrder::Abandon(of) => loader.abandon(of),
             }
         }
@@ -35,6 +36,12 @@ impl Node {
             outbox.note_loaded(cx, world, of, end_of(&log));
             draft.iter().for_each(|_| drafts.note_stored(of));
             worker.log_loaded(of, log, draft);
+        }
+        for (of, log) in std::mem::take(&mut loader.reloaded) {
+            worker.log_reloaded(cx, world, of, log);
+        }
+        for (of, until) in std::mem::take(&mut outbox.confirmed) {
+            worker.note_durable(cx, world, of, until);
         }
         for of in std::mem::take(&mut outbox.broken) {
             worker.restart(cx, world, of);
@@ -50,7 +57,8 @@ impl Node {
     }
 
     pub(super) fn has_more_to_save(&self) -> bool {
-        !self.cx.logs.orders.is_empty() || !self.cx.store.outcomes.is_empty() || !self.loader.loaded.is_empty()
+        let has_logs = !self.loader.loaded.is_empty() || !self.loader.reloaded.is_empty();
+        !self.cx.logs.orders.is_empty() || !self.cx.store.outcomes.is_empty() || has_logs
     }
 
     pub(super) fn take_store_outcomes(&mut self) {

@@ -14,6 +14,7 @@ pub enum LogOrder {
     SaveDraft(ShardId, Bytes),
     KeepOutputs(ShardId, ShardOutputs),
     Load(ShardId),
+    Reload(ShardId, Round),
     Abandon(ShardId),
 }
 
@@ -61,6 +62,11 @@ impl Logs {
     /// Asks for a shard's log. The runner gets it once it reaches the frontier, or it is known that no copy does.
     pub fn load(&mut self, of: ShardId) {
         self.orders.push_back(LogOrder::Load(of));
+    }
+
+    /// Asks for the entries of a shard's log before a round, which are durable.
+    pub fn reload(&mut self, of: ShardId, end: Round) {
+        self.orders.push_back(LogOrder::Reload(of, end));
     }
 
     /// The log is no longer wanted.

@@ -76,6 +76,8 @@ pub enum Message {
     Listing(ShardId, Listing),
     /// The store lacks this entry of a shard, or without a span its result, or has it damaged.
     Damaged(ShardId, Option<Span>),
+    /// These borders were asked for, and the log in the store that had them has been folded.
+    BordersFolded(SeamRound),
     /// The leader to any node: fold a log that is in the store, up to a round and into an entry of this kind.
     Fold(ShardId, Round, Kind),
     /// The shard's result is in the store.
@@ -337,6 +339,8 @@ pub struct Report {
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
+    /// The time that its threads have spent on each job since the last report.
+    pub core_time: Vec<(JobId, Duration)>,
 }
 
 /// How far a node has come in leaving the cluster.

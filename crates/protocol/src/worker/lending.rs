@@ -50,11 +50,15 @@ impl Worker {
         // that is done only beside a task. Otherwise the helpers' requests could keep the node from ever starting one.
         let spilled = self.run(request.run).and_then(|run| {
             let shard = run.wanted_by_helper.take()?;
-            Some((shard, run.runner(shard)?.tiles.spilled_bytes()))
+            Some((shard, run.runner(shard)?.absent_bytes()))
         });
         let may_recall = !self.tasks.is_empty() && self.moving.is_empty();
         if let Some((shard, _)) = spilled.filter(|(_, bytes)| may_recall && self.bytes() + bytes <= self.room) {
             self.recall(cx, request.run.shard(shard));
+        }
+        if let Some((shard, _)) = spilled.filter(|_| has_room) {
+            let room = self.room;
+            self.run(request.run).into_iter().for_each(|run| run.reload(cx, shard, room / 2));
         }
         self.changed |= loan.is_none() && self.reported_backlog > Duration::ZERO;
         cx.send(helper, Message::Loan(request.run, loan));
@@ -104,12 +108,16 @@ impl Run {
         let Some((runner, queue)) = self.runner(shard).and_then(|runner| Some((runner, runner.queue()?))) else {
             return false;
         };
+        // A helper's threads would be beyond the job's cap.
+        if self.header.submission.cores_max.is_some() {
+            return false;
+        }
         // It is soon over, and would leave the tiles divided for round 1.
         if runner.next == 0 && self.header.plan.shares_input() {
             return false;
         }
         let tile_bytes =
-            self.tile_bytes_of(shard).max(runner.tiles.spilled_bytes()) / self.header.plan.tiles(shard).len() as u64;
+            self.tile_bytes_of(shard).max(runner.absent_bytes()) / self.header.plan.tiles(shard).len() as u64;
         // In round 1 a tile is lent without a state, and may come back with a dense one.
         let bytes = tile_bytes.max(if runner.next == 1 { self.first_state_bytes } else { 0 }) * queue.waiting() as u64;
         let time = self.speed(runner.next).time(queue.cost());
@@ -160,7 +168,7 @@ impl Run {
         let most = speed.cost(time).max(1);
         self.claim(cx.now, round, Some(helper), most);
         let (shard, tiles) = self.territory(round, Some(helper)).next().map(|it| (it.shard, it.tiles))?;
-        if !self.runner(shard)?.tiles.is_here() {
+        if !self.runner(shard)?.has_tiles() {
             self.wanted_by_helper = Some(shard);
             return None;
         }

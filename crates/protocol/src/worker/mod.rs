@@ -5,11 +5,12 @@
 //! | `runner`, `seams`, `tiles` | One shard: its round, the borders that it exchanges, and its tiles |
 //! | `run` | All of a job's shards on this node, in the order of their urgency |
 //! | `schedule`, `turns` | Which shard gets a thread, and how memory is divided |
-//! | `spilling` | Moving tiles and borders to the disk when memory is short |
+//! | `evicting`, `spilling` | When memory is short: dropping the tiles that the store has, and moving the rest to the disk |
 //! | `lending`, `helper`, `territory`, `takers` | Running tiles on whichever node is free, in compact batches |
 //! | `speed`, `timesheet` | What work takes here, and the times by which the leader moves shards |
 //! | `sums`, `progress`, `tally` | What the leader, the live page and the log are told |
 
+mod evicting;
 mod helper;
 mod lending;
 mod progress;
@@ -100,6 +101,9 @@ pub struct Worker {
     spill_error: Option<(String, Duration)>,
     /// A spill that the disk had no room for: its job, and its length.
     pub refused_spill: Option<(JobId, u64)>,
+    /// When a task last finished, and the time of each job's tasks since the leader was last told.
+    pub last_task: Duration,
+    pub core_time: BTreeMap<JobId, Duration>,
     /// What the leader was last told.
     reported_backlog: Duration,
     reported_appetite: Appetite,
@@ -133,6 +137,11 @@ impl Worker {
 
     pub fn is_busy(&self) -> bool {
         !self.tasks.is_empty()
+    }
+
+    /// Whether it runs a shard that cannot be evicted.
+    pub fn holds_tiles_for_good(&self) -> bool {
+        self.runs.values().any(|run| !run.header.plan.evicts())
     }
 
     pub fn spill_error(&self) -> Option<&String> {
@@ -172,6 +181,9 @@ impl Worker {
         if !mine.is_empty() {
             self.runs.entry(job).or_insert_with(|| Run::new(cx, id, header.clone())).take_on(cx, world, mine);
         }
+        if let Some((run, cores)) = self.runs.get_mut(&job).zip(header.submission.cores_max) {
+            run.tasks_max = world.me.map_or(1, |me| world.view.share_of_cores(id, me, cores));
+        }
         if let Some(run) = self.runs.get_mut(&job).filter(|_| header.plan.has_sums()) {
             run.tree = Some(Tree::new(slots.iter().filter_map(|slot| slot.runner), cx.config.fan_out));
         }
@@ -201,6 +213,8 @@ impl Worker {
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
         let Some(RunningTask { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
+        self.last_task = cx.now;
+        *self.core_time.entry(of.run.job).or_default() += took;
         if let Ok(outcome) = &finished.outcome {
             let is_borrowed = matches!(owner, Owner::Lender(..));
             self.tallies.note_task((cx, world), of.run.job, (outcome, took), is_borrowed, self.bytes());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seamline_model::Round;
 
-use super::runner::{NextStep, Queue, Runner};
+use super::runner::{NextStep, Queue, Residence, Runner};
 use super::seams::Crossing;
 use super::speed::Speed;
 use super::takers::{Borrowers, Territories};
@@ -34,6 +34,7 @@ struct Account {
     is_waiting: bool,
     next_step: Option<NextStep>,
     is_loading: bool,
+    residence: Residence,
     tile_bytes: u64,
     kept_bytes: u64,
 }
@@ -45,6 +46,7 @@ impl Account {
             is_waiting: runner.is_waiting(),
             next_step: runner.next_step(),
             is_loading: runner.is_loading(),
+            residence: runner.residence,
             tile_bytes,
             kept_bytes: runner.kept_bytes(),
         }
@@ -84,6 +86,10 @@ pub struct Run {
     /// The shards that wait to load their logs, and how many are loading.
     waiting: BTreeSet<Shard>,
     loading: u64,
+    /// How many shards are evicted and have not asked for their logs, how many have, and whether any ever has.
+    pub evicted: u64,
+    pub reloading: u64,
+    pub has_reloaded: bool,
     /// Spilled borders that a node wants to be told again, until the worker takes note.
     pub owed_borders: Vec<(Shard, Address, Crossing)>,
     pub tile_bytes: u64,
@@ -96,6 +102,8 @@ pub struct Run {
     pub tree: Option<Tree>,
     /// What this node's children in it have sent of each later round.
     pub subtotals: BTreeMap<Round, (BTreeSet<Address>, Sums)>,
+    /// This node's share of the cores that the job may use.
+    pub tasks_max: u32,
     /// The thread time that it has had here.
     pub served: Duration,
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
@@ -128,6 +136,9 @@ impl Run {
             resident: BTreeSet::new(),
             waiting: BTreeSet::new(),
             loading: 0,
+            evicted: 0,
+            reloading: 0,
+            has_reloaded: false,
             owed_borders: Vec::new(),
             tile_bytes: 0,
             largest_shard: 0,
@@ -135,6 +146,7 @@ impl Run {
             offered: 0,
             tree: None,
             subtotals: BTreeMap::new(),
+            tasks_max: u32::MAX,
             served: Duration::ZERO,
             speeds: Default::default(),
             last_load: None,
@@ -159,6 +171,13 @@ impl Run {
         let own = self.queued.first().into_iter().flat_map(|&(round, _)| self.territory(round, None));
         let others = self.chores.iter().map(|&(.., shard)| shard).chain(own.map(|stretch| stretch.shard));
         self.recalled.into_iter().chain(others.filter(|&shard| Some(shard) != self.recalled))
+    }
+
+    /// The shards that have a chore, up to the first whose entry the outbox has no room for.
+    pub fn chores_with_room(&self, cx: &Context, frontier: Round) -> impl Iterator<Item = Shard> {
+        let has_room =
+            move |&&(round, step, _): &&_| step != NextStep::Seal || cx.logs.may_make(self.id, round, frontier);
+        self.chores.iter().take_while(has_room).map(|&(.., shard)| shard)
     }
 
     /// How far a shard has outgrown what it is counted for.
@@ -210,7 +229,7 @@ impl Run {
             Some(NextStep::SealQuietly) => self.quiet.insert((account.next, shard)),
             Some(NextStep::Continue) => self.queued.insert((account.next, shard)),
             // However far its log reaches: until it is restored, no neighbour gets the frontier's borders.
-            Some(NextStep::Restore) => self.chores.insert((0, NextStep::Restore, shard)),
+            Some(step @ (NextStep::Restore | NextStep::Reload)) => self.chores.insert((0, step, shard)),
             Some(step) => self.chores.insert((account.next, step, shard)),
             None => false,
         };
@@ -222,6 +241,8 @@ impl Run {
             self.waiting.insert(shard);
         }
         self.loading += u64::from(account.is_loading);
+        self.evicted += u64::from(account.residence == Residence::Evicted);
+        self.reloading += u64::from(matches!(account.residence, Residence::Loading | Residence::Loaded));
         self.tile_bytes += account.tile_bytes;
         self.largest_shard = self.largest_shard.max(account.tile_bytes);
         self.kept_bytes += account.kept_bytes;
@@ -232,7 +253,7 @@ impl Run {
             Some(NextStep::Begin) => self.resting.remove(&(account.next, shard)),
             Some(NextStep::SealQuietly) => self.quiet.remove(&(account.next, shard)),
             Some(NextStep::Continue) => self.queued.remove(&(account.next, shard)),
-            Some(NextStep::Restore) => self.chores.remove(&(0, NextStep::Restore, shard)),
+            Some(step @ (NextStep::Restore | NextStep::Reload)) => self.chores.remove(&(0, step, shard)),
             Some(step) => self.chores.remove(&(account.next, step, shard)),
             None => false,
         };
@@ -240,6 +261,8 @@ impl Run {
         self.resident.remove(&(account.next, shard));
         self.waiting.remove(&shard);
         self.loading -= u64::from(account.is_loading);
+        self.evicted -= u64::from(account.residence == Residence::Evicted);
+        self.reloading -= u64::from(matches!(account.residence, Residence::Loading | Residence::Loaded));
         self.tile_bytes -= account.tile_bytes;
         self.kept_bytes -= account.kept_bytes;
     }
@@ -265,17 +288,16 @@ impl Run {
         self.runners.insert(shard, (runner, account));
     }
 
-    /// Lets as many shards load their logs as would fit in some memory, and one in any case.
+    /// How many shards' logs would fit in some memory, and one in any case.
+    pub fn logs_within(&self, memory: u64) -> u64 {
+        let plan = &self.header.plan;
+        let log_bytes = plan.for_worst_data().copy_bytes().min(plan.allowance.unwrap_or(u64::MAX));
+        (memory / log_bytes.max(1)).max(1)
+    }
+
+    /// Lets as many shards load their logs as would fit in some memory.
     pub fn load_logs(&mut self, cx: &mut Context, memory: u64) {
-        let most = (memory
-            / self
-                .header
-                .plan
-                .for_worst_data()
-                .copy_bytes()
-                .min(self.header.plan.allowance.unwrap_or(u64::MAX))
-                .max(1))
-        .max(1);
+        let most = self.logs_within(memory);
         while self.loading < most
             && let Some(&shard) = self.waiting.first()
         {
@@ -349,7 +371,7 @@ impl Run {
 
     /// Whether all a shard's tiles are quicker to send than some work on them is to do.
     fn is_worth_sending(&self, shard: Shard, time: Duration) -> bool {
-        let bytes = self.tile_bytes_of(shard).max(self.runner(shard).map_or(0, |it| it.tiles.spilled_bytes()));
+        let bytes = self.tile_bytes_of(shard).max(self.runner(shard).map_or(0, Runner::absent_bytes));
         (bytes as f64) < time.as_secs_f64() * self.loan_bytes_per_second as f64
     }
 

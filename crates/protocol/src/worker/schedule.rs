@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_model::{Program, Round};
 
 use super::run::Run;
-use super::runner::NextStep;
+use super::runner::{Residence, Runner};
 use super::spilling::Move;
 use super::territory::READ_AHEAD;
 use super::{Owner, RunningTask, Worker};
@@ -37,6 +37,8 @@ pub(super) struct Budget {
     room: u64,
     /// What programs may keep of the input that they have decoded.
     cache: u64,
+    /// What a task needs that may overtake a long job's.
+    overtaking: u64,
 }
 
 impl Worker {
@@ -55,7 +57,12 @@ impl Worker {
         let memory = cx.job_memory().saturating_sub(most(Plan::node_memory)).saturating_sub(open);
         let memory =
             memory.saturating_sub(cx.stalled_bytes + 2 * self.runs.values().map(Run::excess).max().unwrap_or(0));
-        let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
+        let claims = |evicts: bool| {
+            let runs = self.runs.values().filter(|run| run.header.plan.evicts() == evicts);
+            runs.map(|run| run.shard_count() * run.header.plan.shard_memory()).sum::<u64>()
+        };
+        // A shard that can be evicted claims only its runner's tables. Its tiles get what the threads and the cache leave.
+        let (memory, shards) = (memory.saturating_sub(claims(true)), claims(false));
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);
         let for_more_threads = spare - wanted.min(spare / CACHE_PART);
@@ -81,6 +88,7 @@ impl Worker {
         Budget {
             threads_max: threads_max as usize,
             cache,
+            overtaking,
             room: if may_spill_all { room.min(cx.config.resident_bytes) } else { room },
         }
     }
@@ -97,6 +105,7 @@ impl Worker {
         (self.cache_bytes, self.room, self.threads_max) = (budget.cache, budget.room, budget.threads_max);
         self.flood_bytes = budget.room + queue_bytes(cx.config.profile.memory);
         self.serve_next(cx);
+        self.evict(world, budget.overtaking);
         if self.bytes() > budget.room && self.spill(cx, budget.threads_max, disk_left) {
             return;
         }
@@ -128,6 +137,7 @@ impl Worker {
             while has_ordinary_thread(self) && self.work_off_loan(cx, programs).is_some() {}
         }
         if !cx.config.is_alone() {
+            self.reload_next(cx, world);
             self.overtake(cx, world, programs, jobs.iter().map(|&(_, job)| job));
             self.offer_work(cx, world);
             self.keep_helping(cx, world, programs);
@@ -209,7 +219,8 @@ impl Worker {
             return self.work_off_loan(cx, programs);
         }
         let (memory_is_short, threads) = (self.memory_is_short(), self.threads_max);
-        let run = self.runs.get_mut(&job)?;
+        let running = self.jobs_of_tasks().filter(|&other| other == job).count() as u32;
+        let run = self.runs.get_mut(&job).filter(|run| running < run.tasks_max)?;
         let standing = world.view.standing(run.id).filter(|standing| standing.is_running())?;
         let program = programs.get(cx, job, &run.header)?;
         // Until then its own tiles go before borrowed ones of the same round.
@@ -220,16 +231,12 @@ impl Worker {
             run.claim(cx.now, round, None, run.speed(round).cost(READ_AHEAD * threads as u32).max(1));
         }
         let is_free = |shard: Shard| {
-            !self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)))
+            let lacks_log = |runner: &Runner| matches!(runner.residence, Residence::Evicted | Residence::Loading);
+            !run.runner(shard).is_some_and(lacks_log)
+                && !self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)))
         };
-        let has_room =
-            |&&(round, step, _): &&_| step != NextStep::Seal || cx.logs.may_make(run.id, round, standing.frontier);
-        let chore = run
-            .chores
-            .iter()
-            .take_while(has_room)
-            .find(|&&(.., shard)| is_free(shard))
-            .map(|&(.., shard)| (shard, None));
+        let chore =
+            run.chores_with_room(cx, standing.frontier).find(|&shard| is_free(shard)).map(|shard| (shard, None));
         let tiles = || {
             let stretch = run.territory(round?, None).find(|stretch| is_free(stretch.shard))?;
             Some((stretch.shard, Some((round?, stretch.tiles))))

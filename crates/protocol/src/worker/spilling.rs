@@ -76,8 +76,11 @@ impl Worker {
         largest_first.into_iter().find_map(|run| {
             let soon = needed_soon(run, threads_max);
             let resident = run.resident.iter().rev().filter(|(_, shard)| !soon.contains(shard));
-            let mut runners = resident.filter_map(|&(_, shard)| Some((shard, run.runner(shard)?)));
-            let (shard, runner) = runners.find(|(_, runner)| !runner.is_busy() && !runner.tiles.is_being_read())?;
+            let runners = resident.filter_map(|&(_, shard)| Some((shard, run.runner(shard)?)));
+            let mut idle = runners.filter(|(_, runner)| !runner.is_busy() && !runner.tiles.is_being_read());
+            // The others will probably be evicted, once their entries are durable.
+            let unlogged = idle.clone().find(|(_, runner)| !runner.is_as_logged());
+            let (shard, runner) = unlogged.or_else(|| idle.next())?;
             Some((runner.tiles.in_memory.iter().map(Tile::bytes).sum(), run.id.shard(shard), Spilled::Tiles))
         })
     }

@@ -88,6 +88,15 @@ impl SpillableTiles {
         self.spill.as_ref().is_none_or(|spill| matches!(spill.stage, Stage::Writing { .. }))
     }
 
+    pub fn is_only_in_memory(&self) -> bool {
+        self.spill.is_none()
+    }
+
+    /// Whether they are on the disk alone, and no operation on them is out.
+    pub fn is_away(&self) -> bool {
+        self.spill.as_ref().is_some_and(|spill| spill.stage == Stage::Away)
+    }
+
     pub fn is_being_read(&self) -> bool {
         self.spill.as_ref().is_some_and(|spill| matches!(spill.stage, Stage::Reading(_)))
     }

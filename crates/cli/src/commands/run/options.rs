@@ -150,6 +150,12 @@ pub struct OnCluster {
     #[arg(long)]
     priority: Option<Priority>,
 
+    // Off by default, since a job then takes longer. It bounds what an autoscaler rents for the job, so turn it on for a
+    // large job on a cluster that grows by itself. See journal/capping-the-bill.md.
+    /// The most cores that may solve the job at a time, on all nodes together [default: all]
+    #[arg(long, value_name = "N")]
+    max_cores: Option<NonZero<u32>>,
+
     // Off by default, since nobody then sees the job fail, and the nodes must be allowed to write OUT. It frees the
     // client, which is no gain that was measured. Turn it on for a job that will outlast your session. See
     // journal/publishing-without-a-client.md.
@@ -261,6 +267,7 @@ impl JobOptions {
             ("share", !on.share.is_empty()),
             ("forget-after", on.forget_after.is_some()),
             ("priority", on.priority.is_some()),
+            ("max-cores", on.max_cores.is_some()),
             ("detach", on.detach),
             ("upload", on.upload),
             ("key", on.key.is_some()),
@@ -326,6 +333,7 @@ impl JobOptions {
             shards: resources.shards,
             rounds_ahead: resources.rounds_ahead,
             priority: on.priority,
+            max_cores: on.max_cores,
             output: self.files.destination().filter(|_| on.detach).map(|to| to.absolute()),
             ..usual
         }

@@ -340,16 +340,35 @@ mod tests {
     fn ledger(cx: &Context, rounds: Round, is_done: bool) -> Ledger {
         let (key, claim, title, description, spec, blobs) = Default::default();
         let outline = Outline { tiles: 1, lag: 1, needs: Default::default(), sample: None };
-        let (shards, window, output, voids, readers) = Default::default();
-        let submission =
-            Submission { key, claim, title, description, spec, outline, blobs, shards, window, output, voids, readers };
-        let plan = Plan::new(&submission, &cx.config, &[&cx.config.profile]);
+        let (shards, window, output, voids, readers, cores_max) = Default::default();
+        let submission = Submission {
+            key,
+            claim,
+            title,
+            description,
+            spec,
+            outline,
+            blobs,
+            shards,
+            window,
+            output,
+            voids,
+            readers,
+            cores_max,
+        };
+        let plan = Plan::new(&submission, &cx.config, None, &[&cx.config.profile]);
         let mut ledger = Ledger::new(JOB);
         ledger.apply(&Delta { job: JOB, parts: vec![Part::Header(Header::new(submission, plan, cx.now).into())] });
         for round in 0..rounds {
             let ending = (is_done && round + 1 == rounds).then(String::new);
             let decision = Decision { ending, ..Decision::default() };
-            ledger.push(Arc::new(SavedRound { decision, digest: round.into(), elapsed: cx.now, wire_bytes: 0 }));
+            ledger.push(Arc::new(SavedRound {
+                decision,
+                digest: round.into(),
+                elapsed: cx.now,
+                wire_bytes: 0,
+                core_time: cx.now,
+            }));
         }
         if !is_done {
             let failed = Outcome::Failed(InputError::Invalid("its engine is gone".into()));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::jobs::Jobs;
 use super::nodes::Nodes;
-use super::scheduler::Pool;
+use super::scheduler::{Pool, cores_max};
 use crate::api::{JobState, Usage};
 use crate::job::plan::{job_memory, usual_time};
 use crate::runtime::context::Context;
@@ -51,7 +51,7 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
 /// How many workers the unfinished jobs could use, if each is like the median one that is up.
 ///
 /// That is enough to hold every job in memory, and to do the work in sight within [`WORK_PER_THREAD`]. No job can use more
-/// threads than it has tiles.
+/// threads than it has tiles, or than its user allows it.
 pub fn workers_wanted(nodes: &Nodes, jobs: &Jobs) -> u32 {
     let mut profiles = nodes.profiles();
     if profiles.iter().any(|node| !node.role.is_core()) {
@@ -68,7 +68,8 @@ pub fn workers_wanted(nodes: &Nodes, jobs: &Jobs) -> u32 {
             loads().map(|(place, load)| load.work.max(load.pace * nodes.profile(place).threads * plan.window));
         let is_measured = job.state == JobState::Running && job.frontier > 0;
         let work = if is_measured { measured.sum() } else { usual_time(&plan.outline, &[]) };
-        let threads = work.div_duration_f64(WORK_PER_THREAD).clamp(1.0, plan.outline.tiles.into());
+        let most = cores_max(job).map_or(plan.outline.tiles, |cores| plan.outline.tiles.min(cores.get()));
+        let threads = work.div_duration_f64(WORK_PER_THREAD).clamp(1.0, most.into());
         for_time += threads / f64::from(worker.threads.max(1));
         for_memory += f64::from(plan.shards) / plan.shards_in(job_memory(worker.memory)).max(1) as f64;
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seamline_model::Round;
 
 use super::queue::Queue;
-use super::{Runner, Stage};
+use super::{Residence, Runner, Stage};
 use crate::api::Address;
 use crate::compute::loan::{Cost, Due, Loan, Repayment, Survey, within};
 use crate::compute::shard::Index;
@@ -76,8 +76,8 @@ impl Runner {
         most: Cost,
         helper: Option<&Address>,
     ) -> Option<Loan> {
+        let tiles = Some(&self.tiles.in_memory).filter(|_| self.has_tiles())?;
         let Stage::Advancing(queue) = &mut self.stage else { return None };
-        let tiles = Some(&self.tiles.in_memory).filter(|_| self.tiles.is_here())?;
         let may_go = |is_kept: bool| helper.is_none() || !is_kept;
         let first = queue.among(among.clone()).find(|it| may_go(it.is_kept))?.due.index;
         let row = || queue.among(first..among.end).take_while(|it| may_go(it.is_kept));
@@ -88,6 +88,7 @@ impl Runner {
         let given = queue.give_out(first, count, helper).into_iter();
         let tiles = given.map(|due| (due, tiles[due.index as usize].clone())).collect();
         self.tiles.discard_file(cx);
+        self.residence = Residence::Resident;
         Some(Loan { of: self.id, round: self.next, directive: self.directive.clone(), tiles, upcoming: Vec::new() })
     }
 
@@ -101,10 +102,10 @@ impl Runner {
 
     /// Takes the results of tiles that have none yet, whoever computed them.
     pub fn repay(&mut self, cx: &mut Context, world: &World, paid: Repayment, from: Option<&Address>, took: Duration) {
-        let Stage::Advancing(queue) = &mut self.stage else { return };
-        if paid.round != self.next || !self.tiles.is_here() {
+        if paid.round != self.next || !self.has_tiles() {
             return;
         }
+        let Stage::Advancing(queue) = &mut self.stage else { return };
         self.tiles.discard_file(cx);
         paid.unasked.into_iter().for_each(|index| queue.put_back(index, from, false));
         let each = took / paid.steps.len().max(1) as u32;

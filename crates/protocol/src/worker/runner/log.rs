@@ -41,7 +41,7 @@ impl Drafting {
 impl Runner {
     /// Saves the work of a shard that listens, once its neighbours have kept it waiting.
     pub(super) fn draft_if_due(&mut self, cx: &mut Context) {
-        let (work, is_able) = (self.timesheet.present, self.tiles.is_here() && !cx.logs.is_drafting);
+        let (work, is_able) = (self.timesheet.present, self.has_tiles() && !cx.logs.is_drafting);
         match self.drafting {
             Drafting::None if self.plan.has_drafts() && work >= cx.config.heartbeat => {
                 self.drafting = Drafting::Awaited(cx.now);

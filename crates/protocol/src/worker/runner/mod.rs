@@ -18,6 +18,7 @@
 //! node or on an idle one that helps.
 
 mod advancing;
+mod eviction;
 mod log;
 mod queue;
 
@@ -29,6 +30,7 @@ use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 pub use self::advancing::LOAN_BYTES_MAX;
+pub use self::eviction::Residence;
 use self::log::Drafting;
 pub use self::queue::Queue;
 use super::seams::{Crossing, Direction, Seams};
@@ -65,6 +67,7 @@ enum Stage {
 pub enum NextStep {
     Seal,
     Restore,
+    Reload,
     Survey,
     Continue,
     /// These two need neither a thread nor the tiles.
@@ -87,12 +90,18 @@ pub struct Runner {
     foreseen: Option<Survey>,
 
     layout: Option<Arc<Layout>>,
+    /// While it is evicted, these are only the states that its log lacks.
     pub tiles: SpillableTiles,
+    pub residence: Residence,
+    /// The memory that its tiles took when they were evicted.
+    evicted_bytes: u64,
+    /// The store is known to have its log's rounds before this one.
+    durable_until: Round,
     log_state: LogState,
     directive: Bytes,
     awake: Vec<Index>,
     pub seams: Seams,
-    /// The log, while the shard is restored from it.
+    /// The log, while the shard is restored or reloaded from it.
     log: Vec<Entry>,
     drafting: Drafting,
     /// The log has been given the rounds before this one. Any later ones were quiet, and this entry says so.
@@ -117,6 +126,9 @@ impl Runner {
             foreseen: None,
             layout: None,
             tiles: SpillableTiles::default(),
+            residence: Residence::Resident,
+            evicted_bytes: 0,
+            durable_until: 0,
             log_state: LogState::default(),
             directive: Bytes::new(),
             awake: Vec::new(),
@@ -190,6 +202,7 @@ impl Runner {
 
     pub fn next_step(&self) -> Option<NextStep> {
         match &self.stage {
+            _ if self.residence == Residence::Loaded => (self.tasks == 0).then_some(NextStep::Reload),
             Stage::Restoring if self.tasks == 0 => Some(NextStep::Restore),
             Stage::Resting => Some(NextStep::Begin),
             Stage::Surveying if self.tasks == 0 => Some(NextStep::Survey),
@@ -214,7 +227,7 @@ impl Runner {
     /// Removes all its files.
     pub fn discard(&mut self, cx: &mut Context) {
         self.tiles.discard_file(cx);
-        if matches!(self.stage, Stage::Loading) {
+        if matches!(self.stage, Stage::Loading) || self.residence == Residence::Loading {
             cx.logs.abandon(self.id);
         }
         self.seams.forget_before(cx, Direction::Received, Round::MAX);
@@ -268,6 +281,11 @@ impl Runner {
     /// The work for its next step, unless that is to advance.
     pub fn chore(&mut self, cx: &mut Context, world: &World) -> Option<Work> {
         let Some(layout) = self.layout.clone() else { return self.restore(cx, world) };
+        if self.residence == Residence::Loaded {
+            return self.reload(cx);
+        }
+        assert!(self.has_tiles(), "a shard was given a thread before its tiles were back");
+        self.residence = Residence::Resident;
         self.tasks += 1;
         self.tiles.discard_file(cx);
         let directive = self.directive.clone();
@@ -298,7 +316,7 @@ impl Runner {
                 self.layout = Some(layout);
                 self.tiles.in_memory = restored.tiles;
                 self.log_state = restored.log_state;
-                self.sent_until = self.next;
+                (self.sent_until, self.durable_until) = (self.next, self.next);
                 self.stage = Stage::Resting;
                 self.born = cx.now;
                 self.timesheet.restored(self.next.saturating_sub(1), took);
@@ -306,6 +324,7 @@ impl Runner {
                 self.keep_outputs(cx, self.next.saturating_sub(1));
                 self.resume_draft(cx, world);
             }
+            Outcome::Reloaded(tiles) => (self.tiles.in_memory, self.residence) = (tiles, Residence::Reloaded),
             Outcome::Advanced(paid) => self.repay(cx, world, paid, None, took),
             Outcome::Surveyed(surveyed) => {
                 self.may_survey = surveyed.is_some();

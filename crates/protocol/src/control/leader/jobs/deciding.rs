@@ -11,6 +11,7 @@
 //! agreement, since it can only give the same decisions. But a new leader starts the run over.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::{Decision, Program, Round};
@@ -86,7 +87,9 @@ impl Job {
                 let elapsed = cx.wall.saturating_sub(header.submitted);
                 let wire_bytes = self.draft.rounds.last().map_or(0, |last| last.wire_bytes);
                 let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);
-                self.draft.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes }));
+                let core_time = self.draft.rounds.last().map_or(Duration::ZERO, |last| last.core_time);
+                let core_time = core_time.saturating_add(std::mem::take(&mut self.core_time));
+                self.draft.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes, core_time }));
                 continue;
             }
             if self.decided.back().is_some_and(|last| last.decision.ending.is_some()) {

@@ -95,10 +95,14 @@ pub struct Job {
     /// The job for which it was paused.
     pub yielded_to: Option<JobId>,
     pub progress: u16,
+    /// How many tiles had done the frontier round when that was last looked at.
+    last_tiles_done: u64,
     pub standstill: Standstill,
     /// What the leader's driver waits for, if it has long got no further with the job's output.
     pub publisher_waits_for: Option<String>,
+    /// What it has used since the last round of the draft.
     pub wire_bytes: u64,
+    pub core_time: Duration,
 }
 
 /// See [`super::standstill`].
@@ -147,9 +151,11 @@ impl Job {
             hold: Hold::None,
             yielded_to: None,
             progress: 0,
+            last_tiles_done: 0,
             standstill: Standstill::default(),
             publisher_waits_for: None,
             wire_bytes: 0,
+            core_time: Duration::ZERO,
         }
     }
 
@@ -192,6 +198,17 @@ impl Job {
         }
         if !ledger.is_rewound() && self.frontier != ledger.len() {
             (self.frontier, self.progress) = (ledger.len(), 0);
+        }
+    }
+
+    /// A job that has paused for its input has resumed once it saves a further round. A long job's round may take hours, so
+    /// it has also resumed if it still finishes tiles when a vain attempt would have failed.
+    pub fn end_trial_if_solving(&mut self, cx: &Context, tiles_done: u64) {
+        let is_solving = std::mem::replace(&mut self.last_tiles_done, tiles_done) < tiles_done;
+        let has_lasted = self.state == JobState::Running && cx.since(self.running_since) > cx.config.failure_timeout;
+        let saved = self.committed.len();
+        if self.is_long() && is_solving && has_lasted && self.draft.state().paused_until > saved {
+            self.draft.update(|state| state.paused_until = saved);
         }
     }
 

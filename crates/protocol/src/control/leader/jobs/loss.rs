@@ -1,5 +1,6 @@
-//! Shards of which no copy reaches the frontier. They are made again from their neighbours' logs. If those have been
-//! folded and the copies do not come back, the whole job is *rewound* to round 0.
+//! Shards of which no copy reaches the frontier. They are made again from their neighbours' logs. In a store, a
+//! neighbour whose log has been folded is made again too. On the nodes' disks its copies may yet come back, and if they do
+//! not, the whole job is *rewound* to round 0.
 
 use std::time::Duration;
 
@@ -37,6 +38,11 @@ impl Job {
         };
         cx.log(format!("job {}: {why}; rewinding to round 0", self.draft.job));
         self.draft.update(|state| state.rewinds += 1);
+    }
+
+    /// Whether any loss in its logs is made up for without a rewind. That takes the directives of all rounds.
+    pub fn recomputes_locally(&self) -> bool {
+        self.plan().is_some_and(|plan| plan.store.is_some()) && !self.committed.drops_decisions()
     }
 
     /// Rewinds an archived job if some of its results have long been lost, and a client wants them.
@@ -86,7 +92,7 @@ impl Job {
         (self.verified, self.retired, self.last_active) = (false, false, cx.now);
 
         let stuck_since = self.note_reach(cx, lost.iter().map(|&shard| u64::from(copies.reach(shard))).sum());
-        let is_beyond_repair = folded() > 0 || self.committed.drops_decisions();
+        let is_beyond_repair = (folded() > 0 && !self.recomputes_locally()) || self.committed.drops_decisions();
         let has_waited = absence.has_lasted(cx, stuck_since);
         if has_waited && is_beyond_repair && self.draft.run() == self.committed.run() {
             self.rewind(cx, Rewind::FoldedLogLost);

@@ -10,6 +10,7 @@
 
 mod admission;
 mod balance;
+mod caps;
 mod deal;
 mod placement;
 mod pool;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub use admission::{fewest_nodes, plan};
 pub use balance::{Backlogs, Balancer};
+pub use caps::cores_max;
 use placement::{lack_of_disk, place_job};
 pub use pool::Pool;
 use readiness::is_too_late_for;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use seamline_model::Round;
 
+use super::caps::within_cap;
 use crate::control::follower::CROWD;
 use crate::control::leader::jobs::Job;
 use crate::control::leader::nodes::{Nodes, Peer};
@@ -28,10 +29,13 @@ pub fn is_prompt(cx: &Context, nodes: &Nodes, place: Place) -> bool {
 
 /// The nodes that could give or take a shard, and know of all moves so far.
 pub fn settled<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> impl Iterator<Item = (Place, &'a Peer)> {
-    nodes.up.iter().map(|(&place, peer)| (place, peer)).filter(move |&(place, peer)| {
+    let is_settled = |&(&place, peer): &(&Place, &Peer)| {
         let is_able = is_prompt(cx, nodes, place) && peer.can_run(job.committed.job);
         is_able && peer.view >= Some(peer.reassigned) && !is_spared(cx, nodes, job, place)
-    })
+    };
+    let places = nodes.up.iter().filter(is_settled).map(|(&place, _)| place).collect();
+    let places = within_cap(nodes, job, places, |_| true, |place| nodes.profile(place).threads);
+    places.into_iter().map(|place| (place, &nodes.up[&place]))
 }
 
 /// Whether a node may have no time to compute, so that every round would wait for its shards. That goes for one that

@@ -33,7 +33,10 @@ pub struct Folding {
 fn fold_point(job: &Job, index: &Index, shard: Shard) -> Option<(Round, Kind)> {
     let (log, ledger) = (index.log(index.run.shard(shard))?, &job.committed);
     let (round, kind) = log.fold_point(&job.plan()?, &job.standing(), ledger.has_ended().then(|| ledger.len()))?;
-    (kind == Kind::Base || (job.verified && !index.results.contains(shard))).then_some((round, kind))
+    // While shards are lost, they may need the borders of any round.
+    let may_fold =
+        if kind == Kind::Base { job.stuck.is_none() } else { job.verified && !index.results.contains(shard) };
+    may_fold.then_some((round, kind))
 }
 
 impl Folding {

@@ -31,7 +31,7 @@ use crate::job::objects::{Indexed, Span, results_folder};
 use crate::job::plan::{RunId, ShardId};
 use crate::runtime::context::Context;
 use crate::runtime::store::StoreOutcome;
-use crate::transport::message::{Listing, Message, Reach};
+use crate::transport::message::{Listing, Message, Reach, SeamRound};
 
 /// A job that has logs in the store.
 struct StoredJob {
@@ -112,6 +112,26 @@ impl StoredJobs {
         {
             job.rewind(cx, Rewind::ResultsLost);
         }
+    }
+
+    /// Has the folded rounds of a shard computed again, if a lost neighbour cannot do without their borders. That shard may
+    /// need the same of its own neighbours, so a loss spreads as far as folded logs touch each other, and no further.
+    pub fn unfold_for_lost_neighbour(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Nodes,
+        jobs: &Jobs,
+        seam: SeamRound,
+    ) -> Option<()> {
+        let (of, neighbour) = (seam.of, seam.of.run.shard(seam.to));
+        let job = jobs.get(of.run.job).filter(|job| job.recomputes_locally())?;
+        nodes.view().slot(neighbour).filter(|slot| slot.lost)?;
+        let index = &mut self.of_run(of.run)?.index;
+        index.log(neighbour).filter(|log| log.next <= seam.round && log.next < job.frontier)?;
+        let (_, base) = index.log(of).filter(|log| log.folded() > seam.round)?.entries().next()?;
+        index.lose(of.shard, (*base)?);
+        cx.log(format!("job {}: shard {} is recomputed for the sake of a lost neighbour", of.run.job, of.shard));
+        Some(())
     }
 
     /// How far a shard's log is durable, once that is known.

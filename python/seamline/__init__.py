@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 from ._areas import areas, sample
 from ._client import Client, Job
+from ._diff import diff
 from ._errors import BadInput, Error, Failed, NotConverged, Refused
 from ._evaluate import evaluate
 from ._jobs import label, learn, marginals
@@ -24,7 +25,7 @@ from ._results import Labeling, Marginals, Result, Weights
 
 __all__ = [
     "BadInput", "Client", "Error", "Failed", "Graph", "Grid", "Job", "Labeling", "Marginals", "NotConverged", "Refused",
-    "Result", "Scene", "Weights", "__version__", "areas", "evaluate", "label", "learn", "marginals", "polygons", "predict", "rasterize",
+    "Result", "Scene", "Weights", "__version__", "areas", "diff", "evaluate", "label", "learn", "marginals", "polygons", "predict", "rasterize",
     "sample",
 ]
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 import os
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -16,9 +17,10 @@ from ._chunks import Array, Window
 from ._errors import BadInput
 from ._ground import library
 from ._legends import Legend
-from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Map, new_layer
+from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Map, Pieces, new_layer
 from ._polygons import Features, Place
 from ._reprojection import brought
+from ._zones import Zones
 
 # A 95% interval is so many standard errors to either side.
 ERRORS_95 = 1.96
@@ -26,18 +28,11 @@ ERRORS_95 = 1.96
 RARE_POINTS = 50
 # A stratum's variance needs so many.
 POINTS_MIN = 2
+# `sample` counts in squares of so many windows each way.
+SAMPLE_SPAN = 2
 
-
-def tally(source: Map, with_areas: bool = False) -> tuple[Array, Array]:
-    """The pixels of each code, and if asked their square metres."""
-    pixels, areas = np.zeros(CODES, np.int64), np.zeros(CODES)
-    varies = with_areas and source.ground.pixel_area is None
-    for part, codes in source.windows():
-        pixels += np.bincount(codes.ravel(), minlength=CODES)
-        if varies:
-            areas += np.bincount(codes.ravel(), source.ground.areas(part, codes != NO_DATA).ravel(), CODES)
-    pixels[NO_DATA] = 0
-    return pixels, areas if varies or not with_areas else pixels * (source.ground.pixel_area or 0)
+# The pixels and the hectares of each code.
+Amounts = dict[int, tuple[int, float | None]]
 
 
 def areas(
@@ -47,6 +42,10 @@ def areas(
     field: str = "class",
     layer: str | None = None,
     legend: Legend | None = None,
+    zones: Place | None = None,
+    zone_field: str | None = None,
+    trust_input: bool = False,
+    threads: int | None = None,
 ) -> dict[str, Any]:
     """Gives `classes`: each one's `value`, `name`, `pixels` and `hectares`, which are None if the map has no CRS.
 
@@ -54,22 +53,38 @@ def areas(
     as by `sample`. Each class then also gets `estimated_pixels` and `estimated_hectares`, which allow for the map's
     mistakes, with `margin_pixels` and `margin_hectares` to either side at 95%, and its `users_accuracy` and
     `producers_accuracy`. The whole gets `accuracy` and `margin_accuracy`.
+
+    `zones` is a file of polygons, which the field `zone_field` names. The result then has only `zones`: each one's name
+    as `zone`, and the `classes` of the pixels whose centres it covers. With `trust_input`, all may lie outside the map.
     """
+    if zones is None and zone_field is not None:
+        raise BadInput(f"there are no zones to have the field {zone_field!r}; give their file too")
+    if zones is not None and reference:
+        raise BadInput("reference points estimate the areas of a whole map, and not of zones; give only one of the two")
     source = Map(labels, legend)
+    pieces = Pieces([source], threads)
+    if zones is not None:
+        districts = Zones(zones, zone_field, layer, source.ground, trust_input)
+        amounts: list[Amounts] = [{} for _ in districts.names]
+        for zone, code, pixels, hectares in pieces.totals(districts.polygons):
+            amounts[zone][code] = pixels, hectares
+        named = zip(districts.names, amounts, strict=True)
+        return {"zones": [{"zone": name, "classes": classes_of(source, own)} for name, own in named]}
+
     points = Points(source, Features(reference, field, layer, source.codebook)) if reference else None
-    has_areas = bool(source.ground.crs)
-    pixels, square_metres = tally(source, has_areas)
-    codes = sorted({*source.names, *np.flatnonzero(pixels).tolist(), *(points.true.tolist() if points else ())})
-    classes: list[dict[str, Any]] = [
-        {
-            "value": code,
-            "name": source.names.get(code, str(code)),
-            "pixels": int(pixels[code]),
-            "hectares": float(square_metres[code]) / SQUARE_METRES_PER_HECTARE if has_areas else None,
-        }
-        for code in codes
+    whole = {code: (pixels, hectares) for _, code, pixels, hectares in pieces.totals()}
+    classes = classes_of(source, whole, points.true.tolist() if points else ())
+    return {"classes": classes} | (points.estimate(classes) if points else {})
+
+
+def classes_of(source: Map, amounts: Amounts, others: Iterable[int] = ()) -> list[dict[str, Any]]:
+    """Those that have pixels or a name, and some others."""
+    none = 0, 0.0 if source.ground.crs else None
+    return [
+        {"value": code, "name": source.name_of(code), "pixels": pixels, "hectares": hectares}
+        for code in sorted({*source.names, *amounts, *others})
+        for pixels, hectares in [amounts.get(code, none)]
     ]
-    return {"classes": classes} | (points.estimate(pixels, classes) if points else {})
 
 
 class Points:
@@ -101,8 +116,10 @@ class Points:
         if ground.crs:
             self.hectares *= (ground.pixel_area or ground.areas_at(*centres.T)) / SQUARE_METRES_PER_HECTARE
 
-    def estimate(self, pixels: Array, classes: list[dict[str, Any]]) -> dict[str, Any]:
+    def estimate(self, classes: list[dict[str, Any]]) -> dict[str, Any]:
         """Adds to each class, and gives what holds for the whole."""
+        pixels = np.zeros(CODES, np.int64)
+        pixels[[it["value"] for it in classes]] = [it["pixels"] for it in classes]
         counts, strata = np.bincount(self.mapped, minlength=CODES), np.flatnonzero(pixels)
         for code in strata[counts[strata] < np.minimum(POINTS_MIN, pixels[strata])][:1].tolist():
             lack = f"has {counts[code]} points where the map says {self.source.names.get(code, code)}"
@@ -148,6 +165,7 @@ def sample(
     seed: int = 0,
     legend: Legend | None = None,
     overwrite: bool = False,
+    threads: int | None = None,
 ) -> str:
     """Writes a GeoPackage of points, drawn at random within each class of a map, for `areas(reference=...)`.
 
@@ -157,25 +175,25 @@ def sample(
     if seed < 0:
         raise BadInput(f"seed={seed} is negative; give 0 or more")
     source, random = Map(labels, legend), np.random.default_rng(seed)
+    pieces, shapely = Pieces([source], threads, SAMPLE_SPAN), library("shapely")
     with new_layer(output, overwrite, source.ground.crs, "Point") as add:
-        pixels, _ = tally(source)
+        tops, lefts, codes, counts = np.frombuffer(pieces.engine.counts(), np.uint32).reshape(-1, 4).T
+        pixels = np.bincount(codes, counts, CODES).astype(np.int64)
         strata = np.flatnonzero(pixels)
         if not len(strata):
             raise BadInput(f"{source.name} has no pixel with a class")
         if points < (least := POINTS_MIN * len(strata)):
             raise BadInput(f"{source.name} has {len(strata)} classes, which need at least {least} points")
-        # The nth pixel of a class, in the order in which windows are read.
-        drawn = zip(strata, allocate(pixels[strata], points), strict=True)
-        ranks = {code: np.sort(random.choice(pixels[code], count, replace=False)) for code, count in drawn}
-        passed, places = np.zeros(CODES, np.int64), []
-        for part, codes in source.windows():
-            here = np.bincount(codes.ravel(), minlength=CODES)
-            for code, wanted in ranks.items():
-                first, end = np.searchsorted(wanted, [passed[code], passed[code] + here[code]])
-                if first < end:
-                    rows, columns = divmod(np.flatnonzero(codes == code)[wanted[first:end] - passed[code]], part.width)
-                    places.append(np.column_stack([part.left + columns + 0.5, part.top + rows + 0.5]))
-            passed += here
-        x, y = source.ground.transform @ random.permutation(np.concatenate(places)).T
-        add(library("shapely").points(x, y), {"class": np.full(len(x), None, object)})
+        # A class's pixels are numbered piece by piece, and row by row within each.
+        wanted: list[tuple[int, int, int, int]] = []
+        for code, count in zip(strata.tolist(), allocate(pixels[strata], points), strict=True):
+            own = np.flatnonzero(codes == code)
+            own = own[np.lexsort([lefts[own], tops[own]])]
+            ranks, ends = random.choice(pixels[code], count, replace=False), np.cumsum(counts[own], dtype=np.int64)
+            places = np.searchsorted(ends, ranks, side="right")
+            ranks, own = ranks - ends[places] + counts[own[places]], own[places]
+            wanted += zip(tops[own].tolist(), lefts[own].tolist(), [code] * count, ranks.tolist(), strict=True)
+        centres = np.array(pieces.engine.locate(sorted(wanted)))[:, ::-1] + 0.5
+        x, y = source.ground.transform @ random.permutation(centres).T
+        add(shapely.to_wkb(shapely.points(x, y)), {"class": np.full(len(x), None, object)})
     return os.fspath(output)

@@ -4,25 +4,21 @@ from __future__ import annotations
 
 import argparse
 import io
-import json
 import re
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any
-from unicodedata import normalize
 
 from . import _native
-from ._areas import areas, sample
 from ._drawn import Drawing, area_in, check_area_options
 from ._errors import BadInput, Error
 from ._legends import legend_in
 from ._maps import Map
 from ._min_area import min_area_options
-from ._outlines import polygons
 from ._polygons import is_polygons, rasterize
 from ._predict import predict
+from ._product_commands import run_areas, run_diff, run_polygons, run_sample
 
-LEGEND_HELP = "the classes' names [default: those in the map]"
 # The program has these flags too, but takes no vector files for them.
 DRAWN = {"learn": ["annotations", "validate"], "evaluate": []}
 EXTENDED = ("label", "marginals", "export", "learn", "evaluate")
@@ -88,70 +84,12 @@ def run_predict(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     print("wrote", predict(**vars(parser.parse_args(words))))
 
 
-def add_map_flags(parser: argparse.ArgumentParser, has_output: bool) -> None:
-    parser.add_argument("labels", metavar="MAP")
-    parser.add_argument("--legend", help=LEGEND_HELP)
-    if has_output:
-        parser.add_argument("-o", "--output", required=True, metavar="OUT.gpkg")
-        parser.add_argument("--overwrite", action="store_true", help="replace that file if it exists")
-
-
-def run_polygons(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
-    """Write a polygon for each patch of a map"""
-    add_map_flags(parser, has_output=True)
-    print("wrote", polygons(**vars(parser.parse_args(words))))
-
-
-def run_sample(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
-    """Draw reference points at random within each class of a map"""
-    add_map_flags(parser, has_output=True)
-    parser.add_argument("-n", "--points", type=int, default=500, help="how many [default: 500]")
-    parser.add_argument("--seed", type=int, default=0, help="another one draws other points")
-    print("wrote", sample(**vars(parser.parse_args(words))))
-
-
-def run_areas(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
-    """Give the area of each class of a map"""
-    add_map_flags(parser, has_output=False)
-    parser.add_argument(
-        "--reference", metavar="POINTS", help="points with their true class, to estimate the areas from"
-    )
-    parser.add_argument("--field", default="class", help="the field with that class")
-    parser.add_argument("--layer", help="the layer, if the file has several")
-    parser.add_argument("--json", action="store_true", help="print one JSON object")
-    given = vars(parser.parse_args(words))
-    is_json = given.pop("json")
-    found = areas(**given)
-    print(json.dumps(found) if is_json else table_of(found))
-
-
-def table_of(found: dict[str, Any]) -> str:
-    unit = "pixels" if any(it["hectares"] is None for it in found["classes"]) else "hectares"
-    whole = sum(it[unit] for it in found["classes"]) or 1
-
-    def amount(value: float) -> str:
-        return f"{value:,.{0 if unit == 'pixels' else 2}f}"
-
-    rows = [["class", "value", unit, "share", *["estimated", "95% interval"] * ("accuracy" in found)]]
-    for it in found["classes"]:
-        name = "".join(letter if letter.isprintable() else "?" for letter in normalize("NFC", it["name"]))
-        rows.append([name, str(it["value"]), amount(it[unit]), f"{it[unit] / whole:.1%}"])
-        if "accuracy" in found:
-            rows[-1] += [amount(it[f"estimated_{unit}"]), f"+/- {amount(it[f'margin_{unit}'])}"]
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    lines = ["  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])]) for row in rows]
-    if "accuracy" in found:
-        lines.append(
-            f"Accuracy {found['accuracy']:.1%} +/- {found['margin_accuracy']:.1%}, from {found['points']} points."
-        )
-    return "\n".join(lines)
-
-
 COMMANDS: dict[str, Callable[[argparse.ArgumentParser, Sequence[str]], None]] = {
     "predict": run_predict,
     "rasterize": run_rasterize,
     "polygons": run_polygons,
     "areas": run_areas,
+    "diff": run_diff,
     "sample": run_sample,
 }
 

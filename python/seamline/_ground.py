@@ -48,7 +48,7 @@ class Ground:
 
     @staticmethod
     def of(reader: _native.Reader) -> Ground:
-        affine, (crs, stated), (_, height, width) = library("rasterio").Affine, reader.georeference, reader.shape
+        affine, (crs, stated), (_, height, width) = library("affine").Affine, reader.georeference, reader.shape
         transform = affine.from_gdal(*stated) if stated else affine.identity()
         return Ground(reader.name, height, width, crs if stated else None, transform, bool(stated))
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import operator
 import os
 import shutil
 import tempfile
@@ -20,11 +21,14 @@ from ._ground import Ground, library
 from ._layers import plainly_named
 from ._legends import Codebook, Legend
 from ._polygons import Place
+from ._surveyor import pixel_areas
 
-WINDOW_SIDE = 2048
-NO_DATA = 65535
-CODES = NO_DATA + 1
+WINDOW_SIDE = 1024
+CODE_BITS = 16
+CODES = 1 << CODE_BITS
+NO_DATA = CODES - 1
 SQUARE_METRES_PER_HECTARE = 10_000
+THREADS_MAX = 1024
 
 
 class Map:
@@ -43,16 +47,21 @@ class Map:
             self.codebook = Codebook(tuple((name, code) for code, name in self.reader.class_names()))
         self.names = {code: name for name, code in self.codebook.classes}
         """Of its classes, by their codes, as far as they are known."""
+        self.is_255_a_class = not self.names or 255 in self.names
+        """Otherwise it means no data."""
+
+    def name_of(self, code: int) -> str:
+        return self.names.get(code, str(code))
 
     def read(self, part: Window, once: bool = False) -> Array:
-        """The codes in a window. Where the classes are known and 255 is none of them, it means no data."""
+        """The codes in a window."""
         content, flags = self.reader.read(part.top, part.left, part.height, part.width, once)
         values = np.where(np.frombuffer(flags, bool), np.frombuffer(content, np.float32), np.float32(NO_DATA))
         with np.errstate(invalid="ignore"):
             codes: Array = values.astype(np.uint16)
         if not (codes == values).all():
             raise BadInput(f"{self.name} holds {values[codes != values][0]}, which is no class's code; give a map")
-        if self.names and 255 not in self.names:
+        if not self.is_255_a_class:
             codes[codes == 255] = NO_DATA
         return codes.reshape(part.height, part.width)
 
@@ -60,6 +69,25 @@ class Map:
         """All of it, row by row."""
         for part in windows(self.ground.height, self.ground.width, WINDOW_SIDE, WINDOW_SIDE):
             yield part, self.read(part, once=True)
+
+
+class Pieces:
+    """One map, or two on one grid, which the engine's threads go through in squares of `span` windows each way.
+
+    What it counts and outlines are *keys*: the codes of one map, or the first map's code above the bits of the second's.
+    """
+
+    def __init__(self, maps: list[Map], threads: int | None, span: int = 1) -> None:
+        if threads is not None and not 1 <= operator.index(threads) <= THREADS_MAX:
+            raise BadInput(f"there cannot be {threads} threads; give from 1 to {THREADS_MAX}")
+        self.maps, self.side = maps, span * WINDOW_SIDE
+        self.ground = max((source.ground for source in maps), key=lambda ground: (bool(ground.crs), ground.is_placed))
+        self.engine = _native.Pieces([(source.reader, source.is_255_a_class) for source in maps], threads, self.side)
+
+    def totals(self, zones: list[tuple[int, list[bytes]]] | None = None) -> list[tuple[int, int, int, float | None]]:
+        """Each zone and key that has pixels, with their number and their hectares. Without zones, all are in zone 0."""
+        with pixel_areas(self.ground, self.side) as areas:
+            return self.engine.totals(areas, zones)
 
 
 def layer_name(stem: str) -> str:
@@ -73,7 +101,7 @@ def layer_name(stem: str) -> str:
 def new_layer(
     output: Place, overwrite: bool, crs: str | None, kind: str
 ) -> Iterator[Callable[[Array, dict[str, Array]], None]]:
-    """Gives a way to add shapes with their fields to a GeoPackage, which appears whole or not at all."""
+    """Gives a way to add shapes, as WKB, with their fields to a GeoPackage, which appears whole or not at all."""
     path, pyogrio = Path(output), library("pyogrio")
     if path.suffix.lower() != ".gpkg" or "://" in os.fspath(output):
         raise BadInput(f"{output} is not the path of a GeoPackage; let it end in .gpkg")
@@ -95,7 +123,7 @@ def new_layer(
             how["dataset_options"] = {} if draft.exists() else {"VERSION": "1.2"}
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "'crs' was not provided")
-                pyogrio.raw.write(draft, library("shapely").to_wkb(shapes), [*fields.values()], [*fields], **how)
+                pyogrio.raw.write(draft, shapes, [*fields.values()], [*fields], **how)
 
         yield add
         with draft.open("rb") as file:

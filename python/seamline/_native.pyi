@@ -1,5 +1,5 @@
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Generic, TypeVar, final
 
 _T = TypeVar("_T", covariant=True)
@@ -7,7 +7,7 @@ _Json = dict[str, Any]
 _Path = str | os.PathLike[str]
 
 __all__ = [
-    "Call", "Chunk", "Spares", "Cluster", "Folder", "Loan", "NewFile", "Places", "Reader", "__version__",
+    "Call", "Chunk", "Spares", "Cluster", "Folder", "Loan", "NewFile", "Pieces", "Places", "Reader", "__version__",
     "arguments_of", "array_axes", "array_coding", "array_georeference", "band_places", "classes", "create_credentials", "georeference",
     "evaluate", "is_current", "main", "read_text", "run", "save_raster", "copy_with_sidecars", "read_legend",
 ]
@@ -59,6 +59,15 @@ class Reader:
     def alpha_is_a_mask(self) -> bool | None: ...
     def class_names(self) -> list[tuple[int, str]]: ...
     def read(self, top: int, left: int, height: int, width: int, once: bool = False) -> tuple[bytes, bytes]: ...
+
+@final
+class Pieces:
+    def __new__(cls, maps: Sequence[tuple[Reader, bool]], threads: int | None, side: int) -> Pieces: ...
+    def totals(self, areas: object, zones: Sequence[tuple[int, list[bytes]]] | None = None) -> list[tuple[int, int, int, float | None]]: ...
+    def counts(self) -> bytes: ...
+    def locate(self, wanted: Sequence[tuple[int, int, int, int]]) -> list[list[int]]: ...
+    def outline(self, areas: object, transform: Sequence[float], vertices_max: int, scratch: _Path, take: Callable[[bytes, bytes, bytes, list[bytes]], None]) -> None: ...
+    def write_geoparquet(self, areas: object, transform: Sequence[float], vertices_max: int, path: _Path, overwrite: bool, fields: Sequence[tuple[str, dict[int, str]]], crs: str | None) -> None: ...
 
 @final
 class Folder:

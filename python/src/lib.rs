@@ -8,6 +8,7 @@
 //! | `loan` | A NumPy array as a raster |
 //! | `raster` | The engine's readers and stores |
 //! | `file` | Parts of a file, for the shards of `predict` |
+//! | `products` | Polygons and counts of finished maps |
 //! | `legend`, `vectors` | Its reader of legends, and its way to vector files at URLs |
 
 mod buffer;
@@ -17,6 +18,7 @@ mod file;
 mod jobs;
 mod legend;
 mod loan;
+mod products;
 mod raster;
 mod results;
 mod vectors;
@@ -64,6 +66,7 @@ mod _native {
         legend::read_legend,
         loan::{Loan, array_axes, array_coding, array_georeference, band_places},
         main,
+        products::Pieces,
         raster::{Folder, Reader, read_text},
         results::{NewFile, classes, evaluate, georeference, is_current, save_raster},
         vectors::copy_with_sidecars,

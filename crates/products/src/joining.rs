@@ -1,0 +1,272 @@
+//! Joins the fragments of pieces into patches. It looks only at the pieces' rims, and never at a corner, so one thread
+//! keeps up with many that trace.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use seamline_model::Rect;
+
+use crate::corners::Corner;
+use crate::runs::{NOTHING, Run, overlaps};
+use crate::spill::{Spill, Spilled};
+use crate::trace::{Facts, Fragment, Side, Traced};
+
+/// One piece's fragments, divided into those that are whole patches and those that may go on in another piece.
+pub(crate) struct Divided {
+    pub inner: Inner,
+    outer: Vec<Patch>,
+    /// Only the sides that have a neighbour. The key of a run here is a place in `outer`.
+    rims: Vec<(Side, Vec<Run>)>,
+}
+
+/// The patches that lie within one piece.
+#[derive(Default)]
+pub(crate) struct Inner {
+    pub patches: Vec<Fragment>,
+    pub corners: Vec<Corner>,
+}
+
+/// Fragments that are known to belong together.
+pub(crate) struct Patch {
+    pub facts: Facts,
+    /// How many corners it has, with those that will cancel.
+    pub corner_count: usize,
+    held: Vec<Vec<Corner>>,
+    spilled: Vec<Spilled>,
+}
+
+impl Divided {
+    /// `piece` lies within `extent`.
+    pub fn new(Traced { fragments, corners, rims }: Traced, piece: Rect, extent: Rect) -> Divided {
+        let mut rims = Vec::from_iter(rims.into_iter().filter(|&(side, _)| Seam::at(piece, side, extent).is_some()));
+        let (mut outer, mut places) = (Vec::new(), vec![NOTHING; fragments.len()]);
+        for run in rims.iter_mut().flat_map(|(_, rim)| rim).filter(|run| run.key != NOTHING) {
+            let (fragment, place) = (&fragments[run.key as usize], &mut places[run.key as usize]);
+            if *place == NOTHING {
+                *place = outer.len() as u32;
+                let own = corners[fragment.corners.clone()].to_vec();
+                outer.push(Patch { facts: fragment.facts, corner_count: own.len(), held: vec![own], spilled: vec![] });
+            }
+            run.key = *place;
+        }
+        let mut inner = Inner::default();
+        for (fragment, _) in fragments.into_iter().zip(places).filter(|&(_, place)| place == NOTHING) {
+            let start = inner.corners.len();
+            inner.corners.extend_from_slice(&corners[fragment.corners]);
+            inner.patches.push(Fragment { facts: fragment.facts, corners: start..inner.corners.len() });
+        }
+        Divided { inner, outer, rims }
+    }
+
+    /// That of a piece without data.
+    pub fn void() -> Divided {
+        Divided { inner: Inner::default(), outer: Vec::new(), rims: Vec::new() }
+    }
+}
+
+impl Patch {
+    /// Its corners, in order.
+    pub fn into_corners(self, spill: &Spill) -> io::Result<Vec<Corner>> {
+        let mut corners = Vec::with_capacity(self.corner_count);
+        self.held.into_iter().for_each(|held| corners.extend(held));
+        self.spilled.into_iter().try_for_each(|spilled| spill.take(spilled, &mut corners))?;
+        // This sort merges the fragments, each of which is in order.
+        corners.sort();
+        Ok(corners)
+    }
+
+    fn held_count(&self) -> usize {
+        self.held.iter().map(Vec::len).sum()
+    }
+}
+
+/// The line between two pieces, by its first point.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Seam {
+    top: u64,
+    left: u64,
+    is_level: bool,
+}
+
+impl Seam {
+    /// There is none at the edge of the map.
+    fn at(piece: Rect, side: Side, extent: Rect) -> Option<Seam> {
+        let Rect { top, left, .. } = piece;
+        match side {
+            Side::Top => (top > 0).then_some(Seam { top, left, is_level: true }),
+            Side::Left => (left > 0).then_some(Seam { top, left, is_level: false }),
+            Side::Bottom => {
+                (piece.bottom() < extent.bottom()).then_some(Seam { top: piece.bottom(), left, is_level: true })
+            }
+            Side::Right => {
+                (piece.right() < extent.right()).then_some(Seam { top, left: piece.right(), is_level: false })
+            }
+        }
+    }
+}
+
+/// A fragment's place in a forest whose roots are the unfinished patches.
+#[derive(Clone)]
+struct Link(Rc<RefCell<Node>>);
+
+enum Node {
+    /// `loose_ends` counts its runs on the rims that have not met their neighbours. It is finished when there are none.
+    Unfinished {
+        patch: Patch,
+        loose_ends: usize,
+    },
+    JoinedTo(Link),
+    /// If it had loose ends, it was too large, and what lies beyond those becomes other patches.
+    Finished,
+}
+
+impl Link {
+    fn root(&self) -> Link {
+        let mut link = self.clone();
+        loop {
+            let parent = match &*link.0.borrow() {
+                Node::JoinedTo(parent) => parent.clone(),
+                _ => break,
+            };
+            link = parent;
+        }
+        link
+    }
+}
+
+/// A rim that waits for its neighbour, with the fragment of each run.
+struct Rim {
+    runs: Vec<Run>,
+    links: Vec<Option<Link>>,
+}
+
+/// Takes pieces, each after those above it and to its left, and gives the patches that they finish.
+pub(crate) struct Joiner<'a> {
+    extent: Rect,
+    limits: Limits,
+    spill: &'a Spill,
+    rims: BTreeMap<Seam, Rim>,
+    /// The corners of unfinished patches that are in memory.
+    held_count: usize,
+    finished: Vec<Patch>,
+}
+
+/// What bounds the memory, in corners.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    /// A patch that has more is finished as it is.
+    pub patch: usize,
+    /// If all unfinished patches have more in memory, they go to the disk.
+    pub held: usize,
+}
+
+impl Joiner<'_> {
+    pub fn new(extent: Rect, limits: Limits, spill: &Spill) -> Joiner<'_> {
+        Joiner { extent, limits, spill, rims: BTreeMap::new(), held_count: 0, finished: Vec::new() }
+    }
+
+    /// Gives the piece's inner patches, and the others that are finished with it.
+    pub fn take(&mut self, piece: Rect, Divided { inner, outer, rims }: Divided) -> io::Result<(Inner, Vec<Patch>)> {
+        let mut loose_ends = vec![0; outer.len()];
+        let runs = rims.iter().flat_map(|(_, runs)| runs);
+        runs.filter(|run| run.key != NOTHING).for_each(|run| loose_ends[run.key as usize] += 1);
+        self.held_count += outer.iter().map(|patch| patch.corner_count).sum::<usize>();
+        let nodes = outer.into_iter().zip(loose_ends).map(|(patch, loose_ends)| Node::Unfinished { patch, loose_ends });
+        let links = Vec::from_iter(nodes.map(|node| Link(Rc::new(RefCell::new(node)))));
+
+        let seam_at = |side| Seam::at(piece, side, self.extent);
+        let earlier =
+            [Side::Top, Side::Left].map(|side| (side, seam_at(side).and_then(|seam| self.rims.remove(&seam))));
+        let mut met = Vec::new();
+        for (side, runs) in rims {
+            let rim = Rim { links: runs.iter().map(|run| links.get(run.key as usize).cloned()).collect(), runs };
+            if matches!(side, Side::Bottom | Side::Right) {
+                self.rims.insert(Seam::at(piece, side, self.extent).expect("the side has a neighbour"), rim);
+                continue;
+            }
+            // A piece without data has left no rim.
+            if let Some((_, Some(neighbour))) = earlier.iter().find(|(other, _)| *other == side) {
+                overlaps(&neighbour.runs, &rim.runs, |_, _, theirs, ours| {
+                    if let (Some(theirs), Some(ours)) = (&neighbour.links[theirs], &rim.links[ours]) {
+                        self.join(theirs.root(), ours.root());
+                    }
+                });
+            }
+            met.push(rim);
+        }
+        for rim in earlier.into_iter().filter_map(|(_, rim)| rim).chain(met) {
+            rim.links.iter().flatten().for_each(|link| self.tie_off(&link.root()));
+        }
+        if self.held_count > self.limits.held {
+            self.spill_all()?;
+        }
+        Ok((inner, std::mem::take(&mut self.finished)))
+    }
+
+    /// Checks that the last piece has finished every patch.
+    pub fn end(self) {
+        assert!(self.rims.is_empty() && self.held_count == 0, "a patch was left unfinished");
+    }
+
+    /// Joins two roots whose pixels share a side, if they have one key.
+    fn join(&mut self, one: Link, other: Link) {
+        let about = |link: &Link| match &*link.0.borrow() {
+            Node::Unfinished { patch, .. } => Some((patch.facts.key, patch.corner_count)),
+            _ => None,
+        };
+        let Some((ours, theirs)) = about(&one).zip(about(&other)) else { return };
+        if ours.0 != theirs.0 || Rc::ptr_eq(&one.0, &other.0) {
+            return;
+        }
+        let (greater, lesser) = if ours.1 >= theirs.1 { (one, other) } else { (other, one) };
+        let Node::Unfinished { patch: added, loose_ends: more } = lesser.0.replace(Node::JoinedTo(greater.clone()))
+        else {
+            unreachable!("it was unfinished just now")
+        };
+        if let Node::Unfinished { patch, loose_ends } = &mut *greater.0.borrow_mut() {
+            patch.facts.pixels += added.facts.pixels;
+            patch.facts.measured += added.facts.measured;
+            patch.corner_count += added.corner_count;
+            patch.held.extend(added.held);
+            patch.spilled.extend(added.spilled);
+            *loose_ends += more;
+        }
+        if ours.1 + theirs.1 > self.limits.patch {
+            self.finish(&greater);
+        }
+    }
+
+    /// Notes that one of a root's loose ends has met its neighbour.
+    fn tie_off(&mut self, root: &Link) {
+        let mut node = root.0.borrow_mut();
+        let Node::Unfinished { loose_ends, .. } = &mut *node else { return };
+        *loose_ends -= 1;
+        if *loose_ends == 0 {
+            drop(node);
+            self.finish(root);
+        }
+    }
+
+    fn finish(&mut self, root: &Link) {
+        let Node::Unfinished { patch, .. } = root.0.replace(Node::Finished) else {
+            unreachable!("it is finished twice")
+        };
+        self.held_count -= patch.held_count();
+        self.finished.push(patch);
+    }
+
+    fn spill_all(&mut self) -> io::Result<()> {
+        for link in self.rims.values().flat_map(|rim| &rim.links).flatten() {
+            if let Node::Unfinished { patch, .. } = &mut *link.root().0.borrow_mut()
+                && !patch.held.is_empty()
+            {
+                let corners = std::mem::take(&mut patch.held).concat();
+                patch.spilled.push(self.spill.put(&corners)?);
+                self.held_count -= corners.len();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! From a map to tables of polygons, one for each patch.
+
+use std::path::Path;
+
+use crate::corners::{Corner, Point, Rings};
+use crate::error::Error;
+use crate::ground::Ground;
+use crate::joining::{Divided, Inner, Joiner, Limits, Patch};
+use crate::runs::Key;
+use crate::source::Source;
+use crate::spill::Spill;
+use crate::trace::{Facts, trace};
+use crate::work::{Work, pieces};
+
+/// A table ends once it has so many corners, which take 4 MiB as WKB.
+const TABLE_CORNERS: usize = 1 << 18;
+
+/// While one thread outlines a huge patch, each of the others may get so many tables ahead of it.
+const TABLES_PER_THREAD: usize = 4;
+
+/// Unfinished patches may keep as many corners in memory as so many of the largest have.
+const LARGEST_PATCHES_HELD: usize = 4;
+
+/// What is outlined, and how.
+#[derive(Clone, Copy)]
+pub struct Outlining<'a> {
+    /// The map.
+    pub source: &'a dyn Source,
+    /// The size of its pixels.
+    pub ground: Ground<'a>,
+    /// From columns and rows to coordinates, in GDAL's order.
+    pub transform: [f64; 6],
+    /// A patch that has more vertices before it is finished becomes several polygons.
+    pub vertices_max: usize,
+    /// A folder with room for the unfinished patches.
+    pub scratch: &'a Path,
+}
+
+/// Some polygons, in columns.
+#[derive(Default)]
+pub struct Table {
+    /// What the pixels of each are.
+    pub keys: Vec<Key>,
+    /// How many each has.
+    pub pixels: Vec<i64>,
+    /// Their area. This is empty if the map has no CRS.
+    pub hectares: Vec<f64>,
+    /// The least x and y of each, and the greatest.
+    pub bounds: [Vec<f64>; 4],
+    /// All of them as WKB. Shells run counterclockwise, and holes clockwise.
+    pub wkb: Vec<u8>,
+    /// Where each ends in that.
+    pub ends: Vec<usize>,
+}
+
+/// The finished patches of the next table.
+#[derive(Default)]
+struct Batch {
+    inner: Vec<Inner>,
+    joined: Vec<Patch>,
+    corner_count: usize,
+}
+
+/// Makes the tables, has `encode` convert each on any thread, and gives `write` the results in a fixed order.
+pub fn outline<T: Send>(
+    outlining: Outlining,
+    work: Work,
+    encode: &(impl Fn(Table) -> Result<T, Error> + Sync),
+    mut write: impl FnMut(T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let Outlining { source, ground, vertices_max, scratch, .. } = outlining;
+    let (extent, spill) = (source.extent(), &Spill::new(scratch).map_err(Error::writing(scratch))?);
+    let divide = |piece| {
+        let Some(runs) = source.read(piece)? else { return Ok(Divided::void()) };
+        let measure = ground.measure(&runs)?;
+        Ok(Divided::new(trace(runs, &measure), piece, extent))
+    };
+    work.with_crew(|crew| {
+        let limits = Limits { patch: vertices_max, held: vertices_max.saturating_mul(LARGEST_PATCHES_HELD) };
+        let (mut joiner, mut batch) = (Joiner::new(extent, limits, spill), Batch::default());
+        let mut tables = crew.queue(TABLES_PER_THREAD);
+        let mut send_if_over = |batch: &mut Batch, corner_count: usize| {
+            if batch.corner_count <= corner_count {
+                return Ok(());
+            }
+            let batch = std::mem::take(batch);
+            tables.push(move || encode(batch.into_table(outlining, spill)?), &mut write)
+        };
+        crew.for_each(source, pieces(extent, work.piece_side, |_| true), &divide, |piece, divided| {
+            let (inner, joined) = joiner.take(piece, divided).map_err(Error::writing(scratch))?;
+            batch.corner_count += inner.corners.len();
+            batch.inner.extend(Some(inner).filter(|inner| !inner.patches.is_empty()));
+            for patch in joined {
+                send_if_over(&mut batch, TABLE_CORNERS)?;
+                batch.corner_count += patch.corner_count;
+                batch.joined.push(patch);
+            }
+            send_if_over(&mut batch, TABLE_CORNERS)
+        })?;
+        joiner.end();
+        send_if_over(&mut batch, 0)?;
+        tables.finish(&mut write)
+    })
+}
+
+impl Batch {
+    fn into_table(self, outlining: Outlining, spill: &Spill) -> Result<Table, Error> {
+        let (mut table, mut rings) = (Table::default(), Rings::default());
+        table.wkb.reserve(self.corner_count * 20);
+        for Inner { patches, corners } in self.inner {
+            for patch in patches {
+                table.push(patch.facts, &corners[patch.corners], &mut rings, outlining);
+            }
+        }
+        for patch in self.joined {
+            let facts = patch.facts;
+            let corners = patch.into_corners(spill).map_err(Error::writing(outlining.scratch))?;
+            table.push(facts, &corners, &mut rings, outlining);
+        }
+        Ok(table)
+    }
+}
+
+impl Table {
+    fn push(&mut self, facts: Facts, corners: &[Corner], rings: &mut Rings, outlining: Outlining) {
+        const LITTLE_ENDIAN_POLYGON: [u8; 5] = [1, 3, 0, 0, 0];
+        let [left, a, b, top, d, e] = outlining.transform;
+        let placed = |&point: &Point| {
+            let [column, row] = point.map(f64::from);
+            [column * a + row * b + left, column * d + row * e + top]
+        };
+        // A ring comes counterclockwise in columns and rows.
+        let is_mirrored = a * e - b * d < 0.0;
+        let (mut low, mut high) = ([f64::INFINITY; 2], [f64::NEG_INFINITY; 2]);
+
+        self.wkb.extend(LITTLE_ENDIAN_POLYGON);
+        let (count_at, mut count) = (self.wkb.len(), 0u32);
+        self.wkb.extend([0; 4]);
+        rings.each(corners, |ring| {
+            self.wkb.extend((ring.len() as u32 + 1).to_le_bytes());
+            let mut put = |point: &Point| {
+                let place = placed(point);
+                for axis in 0..2 {
+                    low[axis] = if place[axis] < low[axis] { place[axis] } else { low[axis] };
+                    high[axis] = if place[axis] > high[axis] { place[axis] } else { high[axis] };
+                }
+                self.wkb.extend_from_slice(place.map(f64::to_le_bytes).as_flattened());
+            };
+            put(&ring[0]);
+            if is_mirrored == (count == 0) {
+                ring[1..].iter().rev().for_each(&mut put);
+            } else {
+                ring[1..].iter().for_each(&mut put);
+            }
+            put(&ring[0]);
+            count += 1;
+        });
+        self.wkb[count_at..][..4].copy_from_slice(&count.to_le_bytes());
+
+        self.ends.push(self.wkb.len());
+        self.keys.push(facts.key);
+        self.pixels.push(facts.pixels as i64);
+        self.hectares.extend(outlining.ground.hectares(facts.pixels, facts.measured));
+        self.bounds.iter_mut().zip([low[0], low[1], high[0], high[1]]).for_each(|(column, bound)| column.push(bound));
+    }
+}

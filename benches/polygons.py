@@ -84,7 +84,9 @@ def main() -> None:
                     words = [sys.executable, "-c", MEASURE, *COMMANDS[command].format(threads).split()]
                     used = subprocess.check_output(words, cwd=folder, text=True).rstrip()
                     size = sum(file.stat().st_size for file in folder.glob("out/**/*")) / 1e6
-                    print(f"{megapixels:6} megapixels  {command:15} {threads:2} threads {used} {size:7.1f} MB", flush=True)
+                    print(
+                        f"{megapixels:6} megapixels  {command:15} {threads:2} threads {used} {size:7.1f} MB", flush=True
+                    )
                     shutil.rmtree(folder / "out")
 
 

@@ -27,11 +27,12 @@ MAY_USE = {
     "store": {"model", "io"},
     "publish": {"io", "store"},
     "raster": {"model", "io", "store", "publish"},
+    "products": {"model", "io", "raster"},
     "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
     "upgrade": {"learn", "protocol"},
     "node": {"model", "protocol", "import", "io", "job", "publish", "store", "upgrade"},
     "cli": {"publish", "learn", "model", "grid-labeling", "io", "job", "node"},
-    "python": {"model", "io", "raster", "job", "node", "cli"},
+    "python": {"model", "io", "raster", "products", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "import", "io", "job"},
 }
 

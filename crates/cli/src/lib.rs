@@ -90,7 +90,7 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
             let _ = usage.print();
             let unknown = usage.get(clap::error::ContextKind::InvalidSubcommand).map(ToString::to_string);
             if let Some(name) =
-                unknown.filter(|it| ["predict", "rasterize", "polygons", "areas", "sample"].contains(&&**it))
+                unknown.filter(|it| ["predict", "rasterize", "polygons", "areas", "diff", "sample"].contains(&&**it))
             {
                 terminal::note(format_args!("`{name}` comes with the Python package: python -m seamline {name}"));
             }

@@ -1,0 +1,47 @@
+# Polygons as sums of corners
+<!-- Data in and out: How to trace a country's polygons on many threads, and count its hectares -->
+
+## The problem
+
+`polygons` had GDAL trace windows of 2,048 pixels through rasterio, and joined the pieces at their sides with GEOS's `union_all`. `areas` and `sample` counted with NumPy. All three ran on one core.
+163 megapixels took 31 s to trace and 3 s to count, so the United States at 1 m would take 16 days and 2 days. Its 3.7 TB of polygons would have had to go into one GeoPackage.
+
+The polygons must be valid, give the map back, and be the same however the work is split. The memory must not follow the size of the map.
+
+## The options
+
+Only the first and the last were built. The others were dropped on paper, for the reasons given.
+
+| How fragments are joined | What is wrong with it |
+|---|---|
+| The union of polygons, by GEOS | A general overlay in floats, for shapes whose edges are whole numbers. It leaves a vertex wherever a border crosses a window's side, so the result shows the split |
+| Chains of edges, traced with a halo and linked end to end | Where two pixels of one class meet across a diagonal, the valid turn depends on whether they are one patch, which may be known only a thousand pieces later. So rings have to be split again at the end. A halo reads the neighbours' blocks, and a huge patch cannot be cut without inventing edges |
+| **Corners with weights** | Each joined patch has to be sorted once |
+
+A set of pixels is its indicator function I. Its *corners* are where the mixed difference I(SE) - I(SW) - I(NE) + I(NW) is not 0. That is linear, so the union of fragments is the concatenation of their corners, and the corners along a piece's side cancel by themselves.
+Sorted corners pair up into edges, along each row and each column. This removes three cases at once:
+
+- Rings are built only once a patch is whole. Every saddle is then one of the patch with itself, and the turn is always the same.
+- The rings, their order and their first vertices follow from the sorted corners, and so not from the split.
+- An unfinished patch is a bag of 8-byte numbers. It can go to a disk, or be finished as it is when it grows too large.
+
+| Who joins | What is wrong with it |
+|---|---|
+| A tree of joins, each by the thread that finishes the second half | The last joins finish the largest patches, on one thread. Putting the output in a fixed order needs numbers for the tree's nodes |
+| **One thread that takes the pieces in Z-order** | It is serial. But it reads only the rims, and hands finished patches back to the other threads |
+
+Z-order keeps each row group and each file compact on the ground, so a reader with a bounding box skips most of them. Row groups end by their number of corners, and files by their bytes, so even the files' bytes do not depend on the threads.
+
+**Hectares stay with PROJ.** The rules for a pixel's area on the ground are in `_ground.py`, and are tested on many projections. A port to a Rust library would be a second copy with other answers. So the engine takes one number where pixels are alike, and otherwise asks Python for a lattice, which mostly serves 256 pieces. The price is that these commands stay in the Python package, and begin with its imports.
+
+**Parquet is written by the `parquet` crate,** without Arrow. Each row group is compressed on any thread, and the one writer only appends bytes. pyarrow would have been a large new dependency for every user. It is now one of the tests alone, as a reader that shares no code with the writer.
+
+**Zones are filled by scanlines in the engine.** Burning them into a raster first would take GDAL and one core again, and could not let zones overlap. Both zones along a border compute its crossings from the same ordered ends, so they share no pixel and leave none out.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+LEFT

@@ -17,7 +17,7 @@ from ._maps import Map
 from ._min_area import min_area_options
 from ._polygons import is_polygons, rasterize
 from ._predict import predict
-from ._product_commands import run_areas, run_diff, run_polygons, run_sample
+from ._product_commands import run_areas, run_diff, run_polygons, run_sample, run_sheets
 
 # The program has these flags too, but takes no vector files for them.
 DRAWN = {"learn": ["annotations", "validate"], "evaluate": []}
@@ -91,6 +91,7 @@ COMMANDS: dict[str, Callable[[argparse.ArgumentParser, Sequence[str]], None]] = 
     "areas": run_areas,
     "diff": run_diff,
     "sample": run_sample,
+    "sheets": run_sheets,
 }
 
 

@@ -18,6 +18,7 @@ def diff(
     output: Place | None = None,
     *,
     legend: Legend | None = None,
+    simplify: float | str | None = None,
     overwrite: bool = False,
     threads: int | None = None,
 ) -> dict[str, Any]:
@@ -30,11 +31,13 @@ def diff(
     With an `output`, it also writes a polygon for each patch of one transition, as `polygons` does. Those have the fields
     `from_value`, `from_class`, `to_value` and `to_class`.
     """
+    if simplify is not None and output is None:
+        raise BadInput("there are no polygons to simplify; name an output for them")
     maps = [Map(earlier, legend), Map(later, legend)]
     share_names(*maps)
     pieces, name_of = Pieces(maps, threads), maps[0].name_of
     if output is not None:
-        write_polygons(pieces, ["from_", "to_"], output, overwrite)
+        write_polygons(pieces, ["from_", "to_"], output, simplify, overwrite)
     found: dict[str, list[dict[str, Any]]] = {"transitions": [], "unchanged": [], "only_earlier": [], "only_later": []}
     for _, key, pixels, hectares in pieces.totals():
         before, after, amount = key >> CODE_BITS, key & NO_DATA, {"pixels": pixels, "hectares": hectares}

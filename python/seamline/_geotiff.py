@@ -13,7 +13,11 @@ from ._ground import library
 
 
 def write_verified(
-    path: Path, profile: Mapping[str, Any], tags: Mapping[str, str], parts: Iterable[tuple[Window, Array]]
+    path: Path,
+    profile: Mapping[str, Any],
+    tags: Mapping[str, str],
+    parts: Iterable[tuple[Window, Array]],
+    palette: Mapping[int, Any] | None = None,
 ) -> None:
     """One band, from parts that do not overlap."""
     rasterio, sums = library("rasterio"), {}
@@ -21,6 +25,8 @@ def write_verified(
     try:
         with rasterio.open(path, "w", "GTiff", count=1, **profile) as file:
             file.update_tags(**tags)
+            if palette:
+                file.write_colormap(1, palette)
             for part, values in parts:
                 window = tuple((side.start, side.stop) for side in part.slices)
                 file.write(values, 1, window=window)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 from pathlib import Path
 
@@ -9,10 +10,12 @@ import numpy as np
 
 from ._chunks import Array
 from ._errors import BadInput
+from ._ground import LATTICE, Ground
 from ._legends import Legend
 from ._maps import CODE_BITS, NO_DATA, Map, Pieces, new_layer
 from ._polygons import Place
 from ._surveyor import pixel_areas
+from ._tables import number_in
 
 # A patch that has so many vertices before it is finished is written in several parts. That bounds the memory.
 VERTICES_MAX = 1 << 20
@@ -25,6 +28,9 @@ def polygons(
     output: Place,
     *,
     legend: Legend | None = None,
+    # Off by default, since only the pixels' own outlines give the map back. Turn it on for a client who wants smaller and
+    # smoother polygons: 1.5 pixels leave a seventh of the vertices. See journal/simplifying-shared-borders.md.
+    simplify: float | str | None = None,
     overwrite: bool = False,
     threads: int | None = None,
 ) -> str:
@@ -32,22 +38,28 @@ def polygons(
 
     `output` is a GeoPackage, or if it ends in `.parquet` a folder of GeoParquet files, which may be of any size. Each
     polygon has its class's `value`, its name as `class`, its `pixels` and its `hectares`. Returns the name of the output.
+
+    `simplify` lets borders move by so many pixels, or by a length such as `"2m"`, and leaves no gap and no overlap.
+    `pixels` and `hectares` are still those of the patch.
     """
-    write_polygons(Pieces([Map(labels, legend)], threads), [""], output, overwrite)
+    write_polygons(Pieces([Map(labels, legend)], threads), [""], output, simplify, overwrite)
     return os.fspath(output)
 
 
-def write_polygons(pieces: Pieces, prefixes: list[str], output: Place, overwrite: bool) -> None:
+def write_polygons(
+    pieces: Pieces, prefixes: list[str], output: Place, simplify: float | str | None, overwrite: bool
+) -> None:
     """The fields `value` and `class` of each map begin with its prefix."""
     ground, ending = pieces.ground, Path(output).suffix.lower()
     if ending not in (".gpkg", ".parquet") or "://" in os.fspath(output):
         raise BadInput(f"{output} is no place for polygons; give a path on a disk that ends in .parquet or .gpkg")
+    tolerance = None if simplify is None else tolerance_in_pixels(simplify, ground)
     fields = [(prefix, source.names) for prefix, source in zip(prefixes, pieces.maps, strict=True)]
     with pixel_areas(ground, pieces.side) as areas:
-        how = areas, ground.transform.to_gdal(), VERTICES_MAX
+        how = areas, ground.transform.to_gdal(), VERTICES_MAX, tolerance
         if ending == ".parquet":
             crs = ground.globe.crs.to_json() if ground.crs else None
-            pieces.engine.write_geoparquet(*how, output, overwrite, fields, crs)
+            pieces.engine.write_geoparquet(how, output, overwrite, fields, crs)
             return
         with new_layer(output, overwrite, ground.crs, "Polygon") as add:
             rows = Rows(fields)
@@ -57,8 +69,23 @@ def write_polygons(pieces: Pieces, prefixes: list[str], output: Place, overwrite
                 if rows.size >= WRITE_BYTES:
                     add(*rows.take_all())
 
-            pieces.engine.outline(*how, Path(output).parent, take)
+            pieces.engine.outline(how, Path(output).parent, take)
             add(*rows.take_all())
+
+
+def tolerance_in_pixels(given: float | str, ground: Ground) -> float:
+    """Metres are counted by the longest step of one pixel, in any direction and anywhere on the grid."""
+    text = str(given).strip()
+    amount = number_in(text.removesuffix("m" if text.endswith("m") else "px"))
+    if not 0 <= amount < math.inf:
+        raise BadInput(f"borders cannot be simplified by {given!r}; give pixels or metres, such as 1.5 or 2m")
+    if not text.endswith("m"):
+        return amount
+    if not ground.crs:
+        raise BadInput(f"{ground.name} has no CRS, so the size of its pixels is not known; simplify by pixels")
+    places = np.meshgrid(np.linspace(0.5, ground.width - 0.5, LATTICE), np.linspace(0.5, ground.height - 0.5, LATTICE))
+    sides = np.stack(ground.sides(*places), axis=-1).reshape(-1, 3, 2)
+    return amount / float(np.linalg.svd(sides[np.isfinite(sides).all(axis=(1, 2))], compute_uv=False).max())
 
 
 class Rows:

@@ -11,8 +11,7 @@ from unicodedata import normalize
 from ._areas import areas, sample
 from ._diff import diff
 from ._outlines import polygons
-
-POLYGONS_HELP = "a GeoPackage, or a folder of GeoParquet files"
+from ._sheets import sheets
 
 
 def add_map_flags(parser: argparse.ArgumentParser, **maps: str) -> None:
@@ -25,6 +24,13 @@ def add_map_flags(parser: argparse.ArgumentParser, **maps: str) -> None:
 def add_output_flags(parser: argparse.ArgumentParser, shown: str, about: str, is_required: bool = True) -> None:
     parser.add_argument("-o", "--output", required=is_required, metavar=shown, help=about)
     parser.add_argument("--overwrite", action="store_true", help="replace that output if it exists")
+
+
+def add_polygon_flags(parser: argparse.ArgumentParser, about: str, is_required: bool) -> None:
+    add_output_flags(
+        parser, "OUT.gpkg|OUT.parquet", f"{about}a GeoPackage, or a folder of GeoParquet files", is_required
+    )
+    parser.add_argument("--simplify", metavar="LENGTH", help="how far borders may move: pixels, or metres as in 2m")
 
 
 def report(
@@ -42,7 +48,7 @@ def report(
 def run_polygons(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     """Write a polygon for each patch of a map"""
     add_map_flags(parser, labels="MAP")
-    add_output_flags(parser, "OUT.gpkg|OUT.parquet", POLYGONS_HELP)
+    add_polygon_flags(parser, "", is_required=True)
     print("wrote", polygons(**vars(parser.parse_args(words))))
 
 
@@ -53,6 +59,16 @@ def run_sample(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     parser.add_argument("-n", "--points", type=int, default=500, help="how many [default: 500]")
     parser.add_argument("--seed", type=int, default=0, help="another one draws other points")
     print("wrote", sample(**vars(parser.parse_args(words))))
+
+
+def run_sheets(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
+    """Cut a map into named sheets"""
+    add_map_flags(parser, labels="MAP", index="INDEX.gpkg")
+    add_output_flags(parser, "FOLDER/{name}.tif", "where the sheets go")
+    parser.add_argument("--field", default="name", help="the field with each sheet's name [default: name]")
+    parser.add_argument("--layer", help="the layer, if the index has several")
+    parser.add_argument("--trust-input", action="store_true", help="take an index that seems to lie elsewhere")
+    print("wrote", len(sheets(**vars(parser.parse_args(words)))), "sheets")
 
 
 def run_areas(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
@@ -72,7 +88,7 @@ def run_areas(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
 def run_diff(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     """Give what has changed from one map to another"""
     add_map_flags(parser, earlier="A", later="B")
-    add_output_flags(parser, "OUT.gpkg|OUT.parquet", f"also write the changes as polygons: {POLYGONS_HELP}", False)
+    add_polygon_flags(parser, "also write the changes as polygons: ", is_required=False)
     report(parser, words, diff, table_of_changes)
 
 

@@ -20,7 +20,7 @@ class Zones:
         column = features.layer.column(field) if field else None
         if column is None:
             fault = f"has no field {field!r}, only" if field else "has the fields"
-            raise BadInput(f"{features.name} {fault} {features.layer.heads}; name one of them as the zone field")
+            raise BadInput(f"{features.name} {fault} {features.layer.heads}; name the one that has the names")
         # A date is as good a name as any, and JSON has none.
         names = [name if isinstance(name, str | int | float | None) else str(name) for name in column.tolist()]
         for index in (index for index, name in enumerate(names) if name is None or name != name or name == ""):

@@ -1,14 +1,14 @@
 //! Polygons and counts of finished maps. Python adds what takes GDAL or PROJ: vector files, and the size of pixels.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use seamline_model::Rect;
 use seamline_products::{
     Amount, ClassField, Count, Error, GeoParquet, Ground, Key, Lattice, Outlining, Pair, Source, Surveyor, Table, Work,
-    ZonePolygon, Zones, locate, outline, tally,
+    ZonePolygon, Zones, covered, locate, outline, tally,
 };
 use seamline_raster::{ClassMap, Raster};
 
@@ -38,6 +38,17 @@ pub struct Pieces {
 enum PixelAreas {
     Even(f64),
     Uneven(Py<PyAny>),
+}
+
+/// The pixels' areas, and three of the fields of an [`Outlining`]: the transform, the most vertices and the tolerance.
+#[derive(FromPyObject)]
+struct Tracing(Option<PixelAreas>, [f64; 6], usize, Option<f64>);
+
+impl Tracing {
+    fn of<'a>(&'a self, source: &'a dyn Source, scratch: &'a Path) -> Outlining<'a> {
+        let Tracing(ref areas, transform, vertices_max, tolerance) = *self;
+        Outlining { source, ground: ground(areas), transform, vertices_max, tolerance, scratch }
+    }
 }
 
 #[pymethods]
@@ -70,10 +81,6 @@ impl Pieces {
         areas: Option<PixelAreas>,
         zones: Option<Vec<GivenPolygon>>,
     ) -> PyResult<Vec<Total>> {
-        let polygon = |(zone, rings): GivenPolygon| ZonePolygon {
-            zone,
-            rings: rings.iter().map(|ring| floats(ring).as_chunks().0.to_vec()).collect(),
-        };
         self.run(python, false, |source, work| {
             let height = source.extent().bottom();
             let zones = zones.map(|zones| Zones::new(zones.into_iter().map(polygon), height, self.side));
@@ -114,15 +121,7 @@ impl Pieces {
     }
 
     /// Gives `take` each table's keys (uint32), pixels (int64), hectares (float64) and shapes (a list of WKB).
-    fn outline(
-        &self,
-        python: Python<'_>,
-        areas: Option<PixelAreas>,
-        transform: [f64; 6],
-        vertices_max: usize,
-        scratch: PathBuf,
-        take: Py<PyAny>,
-    ) -> PyResult<()> {
+    fn outline(&self, python: Python<'_>, tracing: Tracing, scratch: PathBuf, take: Py<PyAny>) -> PyResult<()> {
         let give = |python: Python<'_>, table: Table| {
             let starts = [&0].into_iter().chain(&table.ends);
             let shapes = Vec::from_iter(starts.zip(&table.ends).map(|(&start, &end)| &table.wkb[start..end]));
@@ -134,19 +133,15 @@ impl Pieces {
             take.call1(python, (columns[0], columns[1], columns[2], shapes)).map(drop)
         };
         self.run(python, true, |source, work| {
-            let outlining = Outlining { source, ground: ground(&areas), transform, vertices_max, scratch: &scratch };
-            outline(outlining, work, &Ok, |table| in_python(|python| give(python, table)))
+            outline(tracing.of(source, &scratch), work, &Ok, |table| in_python(|python| give(python, table)))
         })
     }
 
     /// `fields` has the prefix of the columns of each map, and its classes' names. `crs` is PROJJSON.
-    #[allow(clippy::too_many_arguments)]
     fn write_geoparquet(
         &self,
         python: Python<'_>,
-        areas: Option<PixelAreas>,
-        transform: [f64; 6],
-        vertices_max: usize,
+        tracing: Tracing,
         path: PathBuf,
         overwrite: bool,
         fields: Vec<(String, BTreeMap<u16, String>)>,
@@ -161,9 +156,7 @@ impl Pieces {
         }));
         self.run(python, true, |source, work| {
             let folder = GeoParquet::begin(&path, overwrite)?;
-            let outlining =
-                Outlining { source, ground: ground(&areas), transform, vertices_max, scratch: folder.scratch() };
-            folder.write(outlining, work, &fields, &crs)?;
+            folder.write(tracing.of(source, folder.scratch()), work, &fields, &crs)?;
             (work.check)()?;
             folder.publish()
         })
@@ -195,6 +188,18 @@ impl Pieces {
             Error::Caller(error) => *error.downcast().expect("only Python is called"),
         })
     }
+}
+
+/// A byte for each pixel of a window, which is 1 if one of the polygons covers its centre.
+#[pyfunction]
+pub fn covered_pixels(python: Python<'_>, polygons: Vec<GivenPolygon>, window: Window) -> Bound<'_, PyBytes> {
+    let (top, left, height, width) = window;
+    let flags = python.detach(|| covered(polygons.into_iter().map(polygon), Rect { top, left, height, width }));
+    PyBytes::new(python, bytemuck::cast_slice(&flags))
+}
+
+fn polygon((zone, rings): GivenPolygon) -> ZonePolygon {
+    ZonePolygon { zone, rings: rings.iter().map(|ring| floats(ring).as_chunks().0.to_vec()).collect() }
 }
 
 fn in_python<T>(call: impl FnOnce(Python<'_>) -> PyResult<T>) -> Result<T, Error> {

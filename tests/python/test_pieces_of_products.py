@@ -260,3 +260,85 @@ def test_a_diff_names_classes_and_refuses_maps_that_cannot_be_compared():
     ]:
         with pytest.raises(seamline.BadInput, match=fault):
             seamline.diff(earlier, later)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_simplified_polygons_keep_their_neighbours_and_stay_near_their_pixels(monkeypatch, seed):
+    random, counts = np.random.default_rng(seed), []
+    for _ in range(10):
+        codes, tolerance = random_codes(random, random.integers(1, 50, 2)), random.choice([0, 0.6, 1, 1.5, 4, 100])
+        rasters.write("map.tif", codes, nodata=255, crs=None, transform=None)
+        monkeypatch.setattr("seamline._maps.WINDOW_SIDE", int(random.choice([3, 11, 20, 64])))
+        (exact, fields), (simple, same) = (
+            rows_of(seamline.polygons("map.tif", "out.parquet", simplify=it, overwrite=True))
+            for it in (None, tolerance)
+        )
+        assert (fields["value"], fields["pixels"]) == (same["value"], same["pixels"])
+        assert shapely.is_valid(simple).all() and shapely.coverage_is_valid(simple)
+        assert (shapely.get_num_interior_rings(simple) == shapely.get_num_interior_rings(exact)).all()
+        assert (shapely.hausdorff_distance(exact, simple) <= tolerance + 1e-9).all()
+        exact_pairs, simple_pairs = (
+            set(zip(*shapely.STRtree(it).query(it, "intersects"), strict=True)) for it in (exact, simple)
+        )
+        assert simple_pairs == exact_pairs
+        if (codes != 255).all():
+            assert shapely.area(simple).sum() == codes.size == shapely.union_all(simple).area
+        counts.append([shapely.get_num_coordinates(it).sum() for it in (exact, simple)])
+    assert min(after / before for before, after in counts if before) < 0.7
+
+
+def test_the_command_simplifies_by_metres_also_across_the_cuts_of_a_huge_patch(monkeypatch):
+    codes = np.uint8(np.add(*np.mgrid[:40, :40]) >= 40)
+    rasters.write("map.tif", codes, transform=rasterio.Affine(10, 0, 5e5, 0, -10, 4e6))
+    for length, vertices in (("9m", 10), ("5m", None)):
+        assert run("polygons", "map.tif", "-o", f"{length}.gpkg", "--simplify", length).returncode == 0
+        count = shapely.get_num_coordinates(rows_of(f"{length}.gpkg")[0]).sum()
+        assert count <= 2 * vertices if vertices else count > 80
+    for wrong in (-1, "1,5m", "1km", "nan"):
+        with pytest.raises(seamline.BadInput, match="cannot be simplified"):
+            seamline.polygons("map.tif", "out.gpkg", simplify=wrong)
+
+    monkeypatch.setattr("seamline._maps.WINDOW_SIDE", 7)
+    monkeypatch.setattr("seamline._outlines.VERTICES_MAX", 40)
+    shapes, _ = rows_of(seamline.polygons("map.tif", "out.parquet", simplify=2))
+    assert len(shapes) > 2 and shapely.is_valid(shapes).all()
+    assert shapely.area(shapes).sum() == 400**2 == shapely.union_all(shapes).area
+
+
+@pytest.mark.parametrize("seed, classes", [(0, (3, 7, 9, 255)), (1, (3, 7, 300, 255)), (2, (0, 255))])
+def test_sheets_that_share_their_borders_add_up_to_the_map(monkeypatch, seed, classes):
+    monkeypatch.setattr("seamline._sheets.BLOCK_SIDE", 16)
+    random, transform = np.random.default_rng(seed), TRANSFORMS[seed]
+    codes = random_codes(random, (70, 90), classes)
+    with rasterio.open(rasters.write("map.tif", codes, nodata=255, transform=transform), "r+") as file:
+        file.update_tags(**{f"CLASS_{code}": f"kind {code}" for code in classes[:-1]})
+        file.write_colormap(1, {classes[0]: (1, 2, 3, 255)})
+    corners = shapely.multipoints([*random.integers(70, size=(4, 2)) + 0.5, (-9, -9), (-9, 99), (99, -9), (99, 99)])
+    shapes = [*shapely.get_parts(shapely.delaunay_triangles(corners)), shapely.box(200, 200, 300, 300)]
+    shapes = shapely.transform(shapes, lambda points: np.column_stack(transform @ tuple(points.T)))
+    index = write_zones(shapes, [f"Blatt {number}ä" for number in range(len(shapes))])
+
+    whole, covers = np.full_like(codes, 255), np.zeros_like(codes)
+    for name in seamline.sheets("map.tif", index, "out/{name}.tif", threads=3):
+        with rasterio.open(name) as file:
+            left, top = np.rint(~transform @ (file.transform @ (0, 0))).astype(int)
+            assert file.transform.almost_equals(transform @ rasterio.Affine.translation(left, top))
+            assert file.crs == rasters.UTM and file.colormap(1)[classes[0]] == (1, 2, 3, 255)
+            values, place = file.read(1, masked=True), np.s_[top : top + file.height, left : left + file.width]
+        whole[place], covers[place] = np.where(values.mask, whole[place], values), covers[place] + ~values.mask
+    assert (whole == codes).all() and (covers == (codes != 255)).all()
+    assert [it["name"] for it in seamline.areas(name)["classes"]] == [f"kind {code}" for code in classes[:-1]]
+
+
+def test_sheets_replace_nothing_unasked_and_never_their_map():
+    rasters.write("map.tif", np.uint8([[1, 2]]))
+    halves = [shapely.box(*rasters.TRANSFORM @ (left, 1), *rasters.TRANSFORM @ (left + 1, 0)) for left in (0, 1)]
+    Path("east.tif").write_text("mine")
+    words = "sheets", "map.tif", write_zones(halves, ["west", "east"]), "-o", "{name}.tif"
+    assert "--overwrite" in run(*words).stderr and not Path("west.tif").exists()
+    assert run(*words, "--overwrite").stdout == "wrote 2 sheets\n"
+    assert [rasters.read(f"{name}.tif").ravel().tolist() for name in ("west", "east")] == [[1], [2]]
+    for name, fault in (("map", "name another output"), ("../up", "no file can be")):
+        with pytest.raises(seamline.BadInput, match=fault):
+            seamline.sheets("map.tif", write_zones(halves[:1], [name]), "{name}.tif", overwrite=True)
+    assert rasters.read("map.tif").ravel().tolist() == [1, 2]

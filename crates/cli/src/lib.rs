@@ -89,8 +89,8 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
         Ok(Err(usage)) => {
             let _ = usage.print();
             let unknown = usage.get(clap::error::ContextKind::InvalidSubcommand).map(ToString::to_string);
-            if let Some(name) =
-                unknown.filter(|it| ["predict", "rasterize", "polygons", "areas", "diff", "sample"].contains(&&**it))
+            if let Some(name) = unknown
+                .filter(|it| ["predict", "rasterize", "polygons", "areas", "diff", "sample", "sheets"].contains(&&**it))
             {
                 terminal::note(format_args!("`{name}` comes with the Python package: python -m seamline {name}"));
             }

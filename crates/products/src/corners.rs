@@ -8,20 +8,33 @@
 
 use bytemuck::{Pod, Zeroable};
 
-/// A point and its weight. Corners are ordered by row, and then by column.
+/// A point with a weight of 1 or -1. A saddle takes two. Corners are ordered by row, and then by column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct Corner(u64);
 
 impl Corner {
     /// The row and the column are less than 2^31.
-    pub fn new(y: u64, x: u64, weight: i32) -> Corner {
-        debug_assert!(matches!(weight, -2 | -1 | 1 | 2));
-        Corner(y << 33 | x << 2 | (weight + 2 - i32::from(weight > 0)) as u64)
+    pub fn new(y: u64, x: u64, is_positive: bool) -> Corner {
+        Corner(y << 33 | x << 2 | u64::from(is_positive))
+    }
+
+    /// Two that cancel. They mark a point on a straight edge.
+    pub fn pin(y: u64, x: u64) -> [Corner; 2] {
+        [false, true].map(|is_positive| Corner::new(y, x, is_positive))
+    }
+
+    /// A dropped corner still leads to the next, but is left out of its ring.
+    pub fn dropped_if(self, is_dropped: bool) -> Corner {
+        Corner(self.0 | u64::from(is_dropped) << 1)
+    }
+
+    fn is_dropped(self) -> bool {
+        self.0 & 2 != 0
     }
 
     fn weight(self) -> i32 {
-        [-2, -1, 1, 2][(self.0 & 3) as usize]
+        (self.0 & 1) as i32 * 2 - 1
     }
 
     /// Its column and its row.
@@ -36,8 +49,10 @@ pub(crate) type Point = [u32; 2];
 /// Turns corners into rings, and keeps its memory from one patch to the next.
 #[derive(Default)]
 pub(crate) struct Rings {
-    /// The vertices, row by row. A saddle has two. Those at 2n and 2n + 1 are the ends of a level edge.
-    vertices: Vec<Point>,
+    /// Whether a ring keeps the points at which corners cancel. Simplified borders bend there.
+    keeps_pins: bool,
+    /// The vertices, row by row. A saddle and a pin have two. Those at 2n and 2n + 1 are the ends of a level edge.
+    vertices: Vec<Corner>,
     /// The vertices' places in that list, with each one's column above it. Within a column they are from top to bottom.
     by_column: Vec<u64>,
     /// For each column of the patch, the vertex whose upright edge has not met its lower end.
@@ -53,6 +68,10 @@ const NONE: u32 = u32::MAX;
 const TABLE_COLUMNS_MAX: u32 = 1 << 16;
 
 impl Rings {
+    pub fn new(keeps_pins: bool) -> Rings {
+        Rings { keeps_pins, ..Rings::default() }
+    }
+
     /// Gives `take` the rings of a set of pixels that share sides, whose corners are in order. The shell comes first.
     /// Each ring begins at its first corner, goes to the right from there, and does not repeat that corner.
     ///
@@ -66,11 +85,16 @@ impl Rings {
             let mut from = first;
             while self.partners[from] != NONE {
                 let to = from ^ 1;
-                self.ring.extend([self.vertices[from], self.vertices[to]]);
+                for vertex in [self.vertices[from], self.vertices[to]] {
+                    if !self.keeps_pins || !(vertex.is_dropped() || self.ring.last() == Some(&vertex.point())) {
+                        self.ring.push(vertex.point());
+                    }
+                }
                 self.partners[from] = NONE;
                 from = std::mem::replace(&mut self.partners[to], NONE) as usize;
             }
-            if !self.ring.is_empty() {
+            // A pin inside the patch is a ring of one point.
+            if self.ring.len() > 1 {
                 take(&self.ring);
             }
         }
@@ -84,13 +108,13 @@ impl Rings {
             let entry = u64::from(point[0]) << 32 | self.vertices.len() as u64;
             // A saddle's first vertex has the edge to the left, and its second the edge to the right.
             match weight {
-                0 => continue,
+                0 if !self.keeps_pins => continue,
                 -1 | 1 => self.by_column.push(entry),
-                -2 => self.by_column.extend([entry, entry + 1]),
+                -2 | 0 => self.by_column.extend([entry, entry + 1]),
                 2 => self.by_column.extend([entry + 1, entry]),
                 _ => unreachable!("fragments overlap"),
             }
-            self.vertices.resize(self.by_column.len(), point);
+            self.vertices.resize(self.by_column.len(), same[0]);
         }
     }
 
@@ -101,7 +125,11 @@ impl Rings {
             self.partners[upper as usize] = lower;
             self.partners[lower as usize] = upper;
         };
-        let (left, right) = self.vertices.iter().fold((u32::MAX, 0), |(low, high), &[x, _]| (low.min(x), high.max(x)));
+        let (left, right) = self
+            .vertices
+            .iter()
+            .map(|vertex| vertex.point())
+            .fold((u32::MAX, 0), |(low, high), [x, _]| (low.min(x), high.max(x)));
         if right - left >= TABLE_COLUMNS_MAX {
             self.by_column.sort_by_key(|entry| entry >> 32);
             return self.by_column.chunks_exact(2).for_each(|ends| pair(ends[0] as u32, ends[1] as u32));

@@ -146,6 +146,8 @@ struct Rim {
 pub(crate) struct Joiner<'a> {
     extent: Rect,
     limits: Limits,
+    /// Whether a patch gets a vertex wherever its neighbour changes along a seam.
+    sets_pins: bool,
     spill: &'a Spill,
     rims: BTreeMap<Seam, Rim>,
     /// The corners of unfinished patches that are in memory.
@@ -163,8 +165,8 @@ pub(crate) struct Limits {
 }
 
 impl Joiner<'_> {
-    pub fn new(extent: Rect, limits: Limits, spill: &Spill) -> Joiner<'_> {
-        Joiner { extent, limits, spill, rims: BTreeMap::new(), held_count: 0, finished: Vec::new() }
+    pub fn new(extent: Rect, limits: Limits, sets_pins: bool, spill: &Spill) -> Joiner<'_> {
+        Joiner { extent, limits, sets_pins, spill, rims: BTreeMap::new(), held_count: 0, finished: Vec::new() }
     }
 
     /// Gives the piece's inner patches, and the others that are finished with it.
@@ -188,7 +190,19 @@ impl Joiner<'_> {
             }
             // A piece without data has left no rim.
             if let Some((_, Some(neighbour))) = earlier.iter().find(|(other, _)| *other == side) {
-                overlaps(&neighbour.runs, &rim.runs, |_, _, theirs, ours| {
+                overlaps(&neighbour.runs, &rim.runs, |start, _, theirs, ours| {
+                    for (rim, run) in [(neighbour, theirs), (&rim, ours)] {
+                        // Here a border from the other side ends on this fragment's edge.
+                        if let Some(link) =
+                            rim.links[run].as_ref().filter(|_| self.sets_pins && rim.runs[run].start != start)
+                        {
+                            let (down, across) = if side == Side::Top { (0, start) } else { (start, 0) };
+                            self.add(
+                                &link.root(),
+                                Corner::pin(piece.top + u64::from(down), piece.left + u64::from(across)),
+                            );
+                        }
+                    }
                     if let (Some(theirs), Some(ours)) = (&neighbour.links[theirs], &rim.links[ours]) {
                         self.join(theirs.root(), ours.root());
                     }
@@ -235,6 +249,14 @@ impl Joiner<'_> {
         }
         if ours.1 + theirs.1 > self.limits.patch {
             self.finish(&greater);
+        }
+    }
+
+    fn add(&mut self, root: &Link, corners: [Corner; 2]) {
+        if let Node::Unfinished { patch, .. } = &mut *root.0.borrow_mut() {
+            patch.held.push(corners.into());
+            patch.corner_count += corners.len();
+            self.held_count += corners.len();
         }
     }
 

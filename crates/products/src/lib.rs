@@ -16,6 +16,7 @@
 //! | `tally`, `zones` | Pixels and areas by class, within polygons or without |
 //! | `corners` | A set of pixels as its corners, and the way from those to rings |
 //! | `trace`, `joining`, `spill` | A piece's fragments, the patches that they add up to, and a disk for those that are unfinished |
+//! | `simplify` | Which vertices of a piece can go, with no gap and no overlap |
 //! | `outlines` | The whole way from a map to tables of polygons |
 //! | `geoparquet`, `folder` | Those tables as files, in a folder that appears whole |
 //!
@@ -31,6 +32,7 @@ mod ground;
 mod joining;
 mod outlines;
 mod runs;
+mod simplify;
 mod source;
 mod spill;
 mod tally;
@@ -46,4 +48,4 @@ pub use runs::Key;
 pub use source::{Pair, Source};
 pub use tally::{Amount, Count, locate, tally};
 pub use work::Work;
-pub use zones::{ZonePolygon, Zones};
+pub use zones::{ZonePolygon, Zones, covered};

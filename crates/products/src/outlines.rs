@@ -32,6 +32,8 @@ pub struct Outlining<'a> {
     pub transform: [f64; 6],
     /// A patch that has more vertices before it is finished becomes several polygons.
     pub vertices_max: usize,
+    /// If borders are simplified, by how many pixels they may move. Neighbours then have the same vertices along theirs.
+    pub tolerance: Option<f64>,
     /// A folder with room for the unfinished patches.
     pub scratch: &'a Path,
 }
@@ -68,16 +70,16 @@ pub fn outline<T: Send>(
     encode: &(impl Fn(Table) -> Result<T, Error> + Sync),
     mut write: impl FnMut(T) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let Outlining { source, ground, vertices_max, scratch, .. } = outlining;
+    let Outlining { source, ground, vertices_max, tolerance, scratch, .. } = outlining;
     let (extent, spill) = (source.extent(), &Spill::new(scratch).map_err(Error::writing(scratch))?);
     let divide = |piece| {
         let Some(runs) = source.read(piece)? else { return Ok(Divided::void()) };
         let measure = ground.measure(&runs)?;
-        Ok(Divided::new(trace(runs, &measure), piece, extent))
+        Ok(Divided::new(trace(runs, &measure, tolerance), piece, extent))
     };
     work.with_crew(|crew| {
         let limits = Limits { patch: vertices_max, held: vertices_max.saturating_mul(LARGEST_PATCHES_HELD) };
-        let (mut joiner, mut batch) = (Joiner::new(extent, limits, spill), Batch::default());
+        let (mut joiner, mut batch) = (Joiner::new(extent, limits, tolerance.is_some(), spill), Batch::default());
         let mut tables = crew.queue(TABLES_PER_THREAD);
         let mut send_if_over = |batch: &mut Batch, corner_count: usize| {
             if batch.corner_count <= corner_count {
@@ -105,7 +107,7 @@ pub fn outline<T: Send>(
 
 impl Batch {
     fn into_table(self, outlining: Outlining, spill: &Spill) -> Result<Table, Error> {
-        let (mut table, mut rings) = (Table::default(), Rings::default());
+        let (mut table, mut rings) = (Table::default(), Rings::new(outlining.tolerance.is_some()));
         table.wkb.reserve(self.corner_count * 20);
         for Inner { patches, corners } in self.inner {
             for patch in patches {

@@ -82,6 +82,27 @@ impl Runs {
         rows.filter(|(_, run)| run.key != NOTHING)
     }
 
+    /// Gives `take` each point between pixels at which a border bends or branches, row by row, with the keys around it:
+    /// clockwise from the north-west. Outside the piece there is nothing.
+    #[inline(always)]
+    pub(crate) fn each_vertex(&self, mut take: impl FnMut(usize, usize, [Key; 4])) {
+        let Rect { height, width, .. } = self.rect;
+        let outside = [Run { start: 0, end: width as u16, key: NOTHING }];
+        for y in 0..=height {
+            let above = if y > 0 { self.row(y - 1) } else { &outside };
+            let below = if y < height { self.row(y) } else { &outside };
+            let mut west = [NOTHING; 2];
+            let mut visit = |x: usize, east @ [north_east, south_east]: [Key; 2]| {
+                let [north_west, south_west] = std::mem::replace(&mut west, east);
+                if north_west != south_west || north_east != south_east {
+                    take(y, x, [north_west, north_east, south_east, south_west]);
+                }
+            };
+            overlaps(above, below, |x, _, upper, lower| visit(x.into(), [above[upper].key, below[lower].key]));
+            visit(width, [NOTHING; 2]);
+        }
+    }
+
     /// The piece whose keys are made of those of two others.
     pub(crate) fn overlay(&self, other: &Runs, key_of: impl Fn(Key, Key) -> Key) -> Runs {
         let mut both = Runs::new(self.rect);

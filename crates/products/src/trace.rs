@@ -7,6 +7,7 @@ use seamline_model::Rect;
 use crate::corners::Corner;
 use crate::ground::Measure;
 use crate::runs::{Key, NOTHING, Run, Runs, overlaps};
+use crate::simplify::dropped_vertices;
 
 /// What is known of a set of pixels beside its shape.
 #[derive(Clone, Copy)]
@@ -39,9 +40,10 @@ pub(crate) struct Traced {
     pub rims: [(Side, Vec<Run>); 4],
 }
 
-pub(crate) fn trace(mut piece: Runs, measure: &Measure) -> Traced {
+/// With a `tolerance` in pixels, the borders are simplified.
+pub(crate) fn trace(mut piece: Runs, measure: &Measure, tolerance: Option<f64>) -> Traced {
     let mut fragments = number_fragments(&mut piece, measure);
-    let corners = gather_corners(&piece, &mut fragments);
+    let corners = gather_corners(&piece, &mut fragments, tolerance);
     let column = |run_of: fn(&[Run]) -> Run| {
         let mut rim: Vec<Run> = Vec::new();
         for row in 0..piece.rect.height as u16 {
@@ -109,34 +111,30 @@ fn root(parents: &mut [u32], mut run: u32) -> u32 {
 }
 
 /// The corners of all fragments, one fragment after another. The runs' keys are the fragments' numbers.
-fn gather_corners(piece: &Runs, fragments: &mut [Fragment]) -> Vec<Corner> {
-    let Rect { top, left, height, width } = piece.rect;
-    let outside = [Run { start: 0, end: width as u16, key: NOTHING }];
+fn gather_corners(piece: &Runs, fragments: &mut [Fragment], tolerance: Option<f64>) -> Vec<Corner> {
+    let Rect { top, left, .. } = piece.rect;
+    let mut dropped = tolerance.map(|tolerance| dropped_vertices(piece, tolerance).into_iter());
     let mut found: Vec<(Key, Corner)> = Vec::with_capacity(piece.runs.len());
-    for y in 0..=height {
-        let above = if y > 0 { piece.row(y - 1) } else { &outside };
-        let below = if y < height { piece.row(y) } else { &outside };
-        let mut west = [NOTHING; 2];
-        let mut visit = |x: u16, east: [Key; 2]| {
-            let ([north_west, south_west], [north_east, south_east]) = (std::mem::replace(&mut west, east), east);
-            if north_west == south_west && north_east == south_east {
-                return;
-            }
-            // A pixel's term cancels that of an equal pixel beside it, and adds to that of one across the diagonal.
-            let around = [north_west, north_east, south_east, south_west];
-            for (place, &fragment) in around.iter().enumerate() {
-                if fragment != NOTHING && !around[..place].contains(&fragment) {
-                    let has = around.map(|other| i32::from(other == fragment));
-                    let weight = has[0] - has[1] + has[2] - has[3];
-                    if weight != 0 {
-                        found.push((fragment, Corner::new(top + y as u64, left + u64::from(x), weight)));
-                    }
-                }
+    piece.each_vertex(|y, x, around| {
+        let (y, x) = (top + y as u64, left + x as u64);
+        let is_dropped = dropped.as_mut().and_then(Iterator::next) == Some(true);
+        let mut add = |fragment: Key, corner: Corner| {
+            if fragment != NOTHING {
+                found.push((fragment, corner.dropped_if(is_dropped)));
             }
         };
-        overlaps(above, below, |x, _, upper, lower| visit(x, [above[upper].key, below[lower].key]));
-        visit(width as u16, [NOTHING; 2]);
-    }
+        for place in 0..4 {
+            let [own, next, opposite, previous] = [0, 1, 2, 3].map(|turn| around[(place + turn) % 4]);
+            if own != next && own != previous {
+                add(own, Corner::new(y, x, place % 2 == 0));
+                if next == opposite && next == previous {
+                    add(next, Corner::new(y, x, place % 2 != 0));
+                }
+            } else if tolerance.is_some() && own == next && own != opposite && own != previous {
+                Corner::pin(y, x).into_iter().for_each(|corner| add(own, corner));
+            }
+        }
+    });
 
     found.iter().for_each(|&(fragment, _)| fragments[fragment as usize].corners.end += 1);
     let mut start = 0;

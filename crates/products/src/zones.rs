@@ -47,6 +47,15 @@ fn rows_of([[_, upper], [_, lower]]: Edge, top: u64, bottom: u64) -> [u64; 2] {
     [upper, lower].map(|y| ((y - 0.5).ceil() as u64).clamp(top, bottom))
 }
 
+/// Whether any of the polygons covers each pixel of a window, row by row. Its sides are less than 2^16.
+pub fn covered(polygons: impl Iterator<Item = ZonePolygon>, window: Rect) -> Vec<bool> {
+    let mut flags = vec![false; window.area()];
+    for span in Zones::new(polygons, window.bottom(), window.bottom() as usize).spans(window) {
+        flags[usize::from(span.row) * window.width..][span.start.into()..span.end.into()].fill(true);
+    }
+    flags
+}
+
 impl Zones {
     /// For a map of so many rows, in pieces of this side.
     pub fn new(polygons: impl Iterator<Item = ZonePolygon>, height: u64, piece_side: usize) -> Zones {

@@ -40,8 +40,35 @@ Z-order keeps each row group and each file compact on the ground, so a reader wi
 
 ## Figures
 
-FIGURES
+All are from `benches/polygons.py`, in the `quick` profile, on a machine of 32 cores with a load of about 90. So only CPU time means much. It includes about 1.5 s for starting Python, of which 0.7 s are OpenBLAS's threads, which spin when NumPy is imported.
+The map has five classes, 465 patches and 79,000 vertices in a megapixel.
+
+| 160 megapixels | CPU seconds | MiB | Output |
+|---|---|---|---|
+| `gdal_polygonize` 3.6 | 74.9 | 723 | 222 MB |
+| `polygons` to a GeoPackage, 1 thread | 5.0 | 468 | 223 MB |
+| `polygons` to GeoParquet, 1 thread | 3.9 | 234 | 41 MB |
+| `gdalinfo -hist` | 0.8 | 205 | |
+| `areas` | 1.8 | 84 | |
+| `diff` with polygons | 6.2 | 166 | 38 MB |
+| `sample` | 3.1 | 200 | |
+
+| CPU seconds, 4 threads | `polygons` | `areas` |
+|---|---|---|
+| 400 megapixels of uint16 | 8.3 | 3.0 |
+| In strips, with LZW | 9.8 | 4.0 |
+| On a grid of degrees | 7.5 | 3.0 |
+| With 180 classes, and four times the output | 22.5 | 3.4 |
+| 100 megapixels of the network's speckle | 3.6 | 1.8 |
+
+**The roofline.** A pixel must be inflated, at about 0.7 ns, and each vertex is 16 bytes of WKB that zstd takes about 80 ns to compress. On this map that is 7 ns a pixel, against the 15 that it takes. In a profile zstd has a third of the time, tracing a sixth, finding runs 7%, rings 8% and sorting 3%.
+At 15 ns a pixel, 8 terapixels take 33 core-hours, or 0.01 cents a gigapixel.
+
+**A wrong guess.** Asking of each piece whether it has data seemed cheap enough. In a frame of 8 terapixels with 250 megapixels of data it took 45 CPU seconds, for 8 million tasks. Whole squares without files are now passed over.
 
 ## What is left
 
-LEFT
+- **`--cluster`.** A piece's task is already a pure function, and its rims are small. But a job's outputs pass through its log and its client, which a country's 2 TB of Parquet should not. Each node would have to take a large square, write that square's files to the store, and hand on only its unfinished patches. The rule for cutting a huge patch must then follow the squares, and the lattices must travel with the job.
+- **A folder in a store.** There is no rename there, so it needs the log of versions, with the files as its parts.
+- **Starting Python** takes 0.4 s of wall time at best, which hides the gain of more threads on maps below a few gigapixels.
+- **Memory.** The corners of unfinished patches go to the disk, but about 200 bytes stay for each patch along the pieces that are yet to come. That follows the map's side, and not its area. `sample` keeps 16 bytes for each class in each 4 megapixels.

@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use seamline_model::Rect;
+
 use crate::corners::{Corner, Point, Rings};
 use crate::error::Error;
 use crate::ground::Ground;
@@ -77,6 +79,12 @@ pub fn outline<T: Send>(
         let measure = ground.measure(&runs)?;
         Ok(Divided::new(trace(runs, &measure, tolerance), piece, extent))
     };
+    // A piece without data still finishes the patches that come up to it from above and from the left.
+    let is_wanted = |rect: Rect| {
+        let (top, left) = (rect.top.saturating_sub(1), rect.left.saturating_sub(1));
+        let (height, width) = ((rect.bottom() - top) as usize, (rect.right() - left) as usize);
+        source.may_have_data(Rect { top, left, height, width })
+    };
     work.with_crew(|crew| {
         let limits = Limits { patch: vertices_max, held: vertices_max.saturating_mul(LARGEST_PATCHES_HELD) };
         let (mut joiner, mut batch) = (Joiner::new(extent, limits, tolerance.is_some(), spill), Batch::default());
@@ -88,7 +96,7 @@ pub fn outline<T: Send>(
             let batch = std::mem::take(batch);
             tables.push(move || encode(batch.into_table(outlining, spill)?), &mut write)
         };
-        crew.for_each(source, pieces(extent, work.piece_side, |_| true), &divide, |piece, divided| {
+        crew.for_each(source, pieces(extent, work.piece_side, is_wanted), &divide, |piece, divided| {
             let (inner, joined) = joiner.take(piece, divided).map_err(Error::writing(scratch))?;
             batch.corner_count += inner.corners.len();
             batch.inner.extend(Some(inner).filter(|inner| !inner.patches.is_empty()));

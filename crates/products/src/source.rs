@@ -10,6 +10,9 @@ pub trait Source: Sync {
     /// The rectangle of all its pixels.
     fn extent(&self) -> Rect;
 
+    /// Whether a pixel of this rectangle may have a key. It is quick at any size.
+    fn may_have_data(&self, rect: Rect) -> bool;
+
     /// Says that a piece will be read soon.
     fn expect(&self, piece: Rect);
 
@@ -20,6 +23,10 @@ pub trait Source: Sync {
 impl Source for ClassMap {
     fn extent(&self) -> Rect {
         ClassMap::extent(self)
+    }
+
+    fn may_have_data(&self, rect: Rect) -> bool {
+        ClassMap::may_have_data(self, rect)
     }
 
     fn expect(&self, piece: Rect) {
@@ -48,6 +55,10 @@ impl Source for Pair {
     fn extent(&self) -> Rect {
         assert_eq!(self.maps[0].extent(), self.maps[1].extent());
         self.maps[0].extent()
+    }
+
+    fn may_have_data(&self, rect: Rect) -> bool {
+        self.maps.iter().any(|map| map.may_have_data(rect))
     }
 
     fn expect(&self, piece: Rect) {

@@ -101,7 +101,8 @@ pub fn tally(
         }
         Ok(counts)
     };
-    let pieces = pieces(source.extent(), work.piece_side, |rect| zones.is_none_or(|zones| zones.may_touch(rect)));
+    let is_wanted = |rect| source.may_have_data(rect) && zones.is_none_or(|zones| zones.may_touch(rect));
+    let pieces = pieces(source.extent(), work.piece_side, is_wanted);
     work.with_crew(|crew| crew.for_each(source, pieces, &count, take))
 }
 

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use seamline_model::{Image, InputError, Pixels, Rect};
 
 use crate::read::{Bytes, Opened};
-use crate::{Raster, cache, reading_once, rects};
+use crate::{Coverage, Raster, cache, reading_once, rects};
 
 /// So many rows are read at a time, which stay in the processor's cache.
 const STRIPE_ROWS: usize = 32;
@@ -16,6 +16,7 @@ const THREAD_BYTES: u64 = 16 << 20;
 /// A raster of one band of class codes, of which each pixel is read once.
 pub struct ClassMap {
     image: Opened,
+    coverage: Coverage,
     /// Whether its bytes are the codes, with no scale or offset.
     has_plain_bytes: bool,
     /// What 255 stands for.
@@ -37,6 +38,7 @@ impl ClassMap {
         }
         Ok(ClassMap {
             image: raster.opened()?,
+            coverage: raster.coverage(),
             has_plain_bytes: raster.header.is_byte && raster.header.is_whole,
             code_of_255: if is_255_a_class { 255 } else { ClassMap::NO_DATA },
             _room: cache::Reader::new((raster.reading_bytes + THREAD_BYTES).saturating_mul(threads as u64)),
@@ -51,6 +53,11 @@ impl ClassMap {
     /// Says that these pixels will be read soon.
     pub fn expect(&self, rect: Rect) {
         self.image.expect(rect);
+    }
+
+    /// Whether a rectangle of any size may have data, by a quick look at where the raster has files.
+    pub fn may_have_data(&self, rect: Rect) -> bool {
+        self.coverage.share(rect) > 0.0
     }
 
     /// Whether it is known, without a read, that none of these pixels has data.

@@ -17,7 +17,7 @@ use crate::trace::{Facts, Fragment, Side, Traced};
 pub(crate) struct Divided {
     pub inner: Inner,
     outer: Vec<Patch>,
-    /// Only the sides that have a neighbour. The key of a run here is a place in `outer`.
+    /// Only the sides that have a neighbour and some data. The key of a run here is a place in `outer`.
     rims: Vec<(Side, Vec<Run>)>,
 }
 
@@ -41,6 +41,7 @@ impl Divided {
     /// `piece` lies within `extent`.
     pub fn new(Traced { fragments, corners, rims }: Traced, piece: Rect, extent: Rect) -> Divided {
         let mut rims = Vec::from_iter(rims.into_iter().filter(|&(side, _)| Seam::at(piece, side, extent).is_some()));
+        rims.retain(|(_, rim)| rim.iter().any(|run| run.key != NOTHING));
         let (mut outer, mut places) = (Vec::new(), vec![NOTHING; fragments.len()]);
         for run in rims.iter_mut().flat_map(|(_, rim)| rim).filter(|run| run.key != NOTHING) {
             let (fragment, place) = (&fragments[run.key as usize], &mut places[run.key as usize]);
@@ -188,7 +189,7 @@ impl Joiner<'_> {
                 self.rims.insert(Seam::at(piece, side, self.extent).expect("the side has a neighbour"), rim);
                 continue;
             }
-            // A piece without data has left no rim.
+            // A side without data has left no rim.
             if let Some((_, Some(neighbour))) = earlier.iter().find(|(other, _)| *other == side) {
                 overlaps(&neighbour.runs, &rim.runs, |start, _, theirs, ours| {
                     for (rim, run) in [(neighbour, theirs), (&rim, ours)] {

@@ -123,7 +123,6 @@ impl seamline_model::Wrapper for Sourced {
         let step = self.program.advance(turn);
         // A tile keeps a state only if it expects to run again. It may also have told its grid so.
         visit.end(turn.round, matches!(&step, Ok(Some(step)) if !step.state.is_empty()));
-        seamline_learn::forget_blocks();
         step
     }
 

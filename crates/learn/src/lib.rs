@@ -55,6 +55,6 @@ pub use problem::{Problem, Warm};
 pub use scenes::{Learning, Plan};
 pub use training::Digests;
 pub use training::Nested;
-pub use weighted::{WeightScale, forget_blocks};
+pub use weighted::WeightScale;
 pub use weights::Weights;
 pub use workers::{OneThread, Workers};

@@ -1,8 +1,7 @@
 //! The [`Grid`] that weights make of an image.
 //!
 //! Scores are made as [planes](Planes), a square of pixels at a time, with pixels in the lanes. A feature looks up
-//! to 40 pixels around. So for a reader that wants only a few rows at a time, a thread keeps the squares of its tile
-//! until it is told to [forget](forget_blocks) them.
+//! to 40 pixels around, so whoever reads small parts keeps [blocks](Weights::kept_block_side) of them.
 //!
 //! Weights that correct a network are blended with its own scores, and their edges with weak ones, by the [trust](crate::gate):
 //!
@@ -10,22 +9,19 @@
 //! model = fallback + trust * (gain * learned - fallback)
 //! ```
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
-use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use seamline_model::planes::{
-    AREA, Builder, Mask, NO_PIXELS, Plane, Reader, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise,
+    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise,
     square,
 };
 use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP, power_of_two, vectorised};
-use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, TileId, Tiling};
+use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, Tiling};
 use serde::{Deserialize, Serialize};
 
-use crate::features::{Layer, Squares, forget_squares};
+use crate::config::FEW_LABELS;
+use crate::features::{Ground, Scorer};
 use crate::gate::{Gate, Trust};
-use crate::matrix::padded;
 use crate::weights::Weights;
 
 /// The most that the largest penalty of a table usually becomes, and a strength without one. Both are exact in an `f32`.
@@ -44,21 +40,8 @@ const COARSE_BITS_MAX: i32 = 9;
 const SCORE_MIN: f32 = -(i16::MAX as f32);
 /// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
 const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
-/// A thread keeps the blocks of a square this wide.
-const KEPT_EDGE: u64 = 256;
-
-type KeptBlock = (Weak<()>, TileId, Rc<Planes>);
-
-thread_local! {
-    /// The blocks that this thread made last, oldest first, each with its owner.
-    static KEPT: RefCell<VecDeque<KeptBlock>> = const { RefCell::new(VecDeque::new()) };
-}
-
-/// Frees what this thread keeps of any [grid](Weights::grid). That memory is counted only while a tile is at work.
-pub fn forget_blocks() {
-    KEPT.take();
-    forget_squares();
-}
+/// A tile and its strips read about so many pixels' blocks together.
+const PIXELS_AT_HAND: u64 = 3 * 256 * 256;
 
 /// How the numbers of a [grid](Weights::grid) are rounded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,16 +76,14 @@ struct Weighted {
     remainders: Remainders,
     /// Whether pixels without data are holes.
     has_holes: bool,
-    hidden: Layer,
-    classes: Layer,
+    scorer: Scorer,
     /// By kind, before they are rounded down: where the trust is 0, and where it is 1.
     strengths: [Vec<f64>; 2],
     trust: Option<Trust>,
     /// What the learned scores are multiplied by, if they are blended with a network's.
     gain: Option<f32>,
     penalty: Option<Vec<u32>>,
-    blocks: Tiling,
-    identity: Arc<()>,
+    shape: Shape,
     isa: Isa,
 }
 
@@ -199,7 +180,7 @@ impl Weights {
         self.recipe.check_bands(&*image)?;
         let Rect { height, width, .. } = image.extent();
         let shape = Shape { height: height as u64, width: width as u64, labels: self.classes.len() };
-        let blocks = Tiling::new(shape, self.block()).ok_or_else(|| invalid("is too large; cut it into parts"))?;
+        Tiling::new(shape, self.block()).ok_or_else(|| invalid("is too large; cut it into parts"))?;
         let bits = self.bits(gate, scale);
         let scaled = |values: &[f32], bits| -> Vec<f64> {
             values.iter().map(|&it| f64::from(it) * power_of_two(bits)).collect()
@@ -229,36 +210,41 @@ impl Weights {
             steps: power_of_two(bits.scores),
             score_shift: (bits.edges - bits.scores) as u32,
             remainders,
-            hidden: self.recipe.hidden_layer(),
-            classes: self.class_layer(),
+            scorer: Scorer::new(&self.recipe, &self.classes, isa),
             strengths: by_trust,
             trust: gate.map(|gate| gate.over(&image, isa)),
             gain: gate.and_then(|gate| gate.fallback.as_ref()).map(|fallback| fallback.gain),
             penalty: table.as_deref().map(whole),
             weights: self.clone(),
-            identity: Arc::default(),
             image,
-            blocks,
+            shape,
             isa,
         })
     }
 
     /// The memory that reading a [grid](Weights::grid) takes on each thread.
     pub fn reading_bytes(&self) -> u64 {
-        let kept = if self.recipe.windows > 0 { KEPT_EDGE * KEPT_EDGE } else { 0 };
-        let made = self.block() * (self.block() + 2 * SIDE as u64) * Planes::pixel_bytes_max::<f32>(self.classes.len());
-        kept * Planes::pixel_bytes_max::<f32>(self.classes.len()) + made + self.recipe.bytes(self.block(), self.block())
+        let (labels, side) = (self.classes.len(), self.block());
+        let kept = self.kept_block_side().map_or(0, |_| (PIXELS_AT_HAND * 8 / labels.max(8) as u64).max(PIXELS_AT_HAND / 3));
+        (kept + side * side) * Planes::pixel_bytes_max::<f32>(labels)
+            + self.recipe.layers_bytes(side, side)
+            + Scorer::bytes(&self.recipe, labels, side as usize)
     }
 
-    fn class_layer(&self) -> Layer {
-        let (matrix, labels, features) =
-            (self.layout().matrix(&self.vector()), self.classes.len(), self.recipe.features());
-        let weight = |label: usize, feature: usize| matrix[feature * padded(labels) + label];
-        Layer::new(features, weight, (0..labels).map(|label| weight(label, features)).collect(), f32::MIN)
+    /// The side of the blocks in which the scores of a [grid](Weights::grid) are best made and kept, unless they are made
+    /// about as soon as they are fetched from memory.
+    pub fn kept_block_side(&self) -> Option<usize> {
+        let is_dear = self.recipe.windows > 0 || (!self.recipe.hidden.is_empty() && self.classes.len() <= FEW_LABELS);
+        is_dear.then_some(self.block() as usize)
     }
 
+    /// A wide margin counts for less around a large block.
     fn block(&self) -> u64 {
-        if self.recipe.windows > 2 { 128 } else { 64 }
+        match (self.recipe.windows, self.classes.len().max(self.recipe.bands.len())) {
+            (..=2, _) => 64,
+            (_, ..=16) => 256,
+            _ => 128,
+        }
     }
 }
 
@@ -329,13 +315,12 @@ fn index(rect: Rect, y: u64, x: u64) -> usize {
 }
 
 impl Weighted {
-    /// The features of `part`.
-    fn squares(&self, part: Rect) -> Result<Squares, InputError> {
+    fn ground(&self, part: Rect) -> Result<Ground, InputError> {
         let gaps = |around| self.trust.as_ref().map_or(Ok(Vec::new()), |trust| trust.gaps(around));
-        self.weights.recipe.read_squares(&*self.image, part, gaps, self.isa)
+        self.weights.recipe.read_ground(&*self.image, part, gaps, self.isa)
     }
 
-    /// Those of `part` and of the other ends of its edges.
+    /// The trust in `part` and in the other ends of its edges.
     fn shares(&self, part: Rect) -> Result<Shares, InputError> {
         let rect = part.grown(1, self.image.extent());
         match self.trust.as_ref().filter(|_| self.gain.is_some()) {
@@ -377,61 +362,39 @@ impl Weighted {
         strengths
     }
 
-    /// Gives `take` the features of each square of `part`, with its place there and the pixels without data.
-    fn each_input(&self, squares: &Squares, part: Rect, mut take: impl FnMut(Rect, &[&Plane<f32>], &Mask)) {
-        let mut units = vec![[0.0; AREA]; self.hidden.outputs()];
-        for (number, place) in blocks_of(part.height, part.width).enumerate() {
-            let mut inputs: Vec<_> = squares.inputs(number).collect();
-            if !units.is_empty() {
-                self.hidden.apply(&inputs, &mut units, self.isa);
-            }
-            inputs.extend(&units);
-            let valid = &squares.valid[index(part, part.top + place.top, part.left + place.left)..];
-            take(place, &inputs, &holes_of(valid, part.width, (place.height, place.width)));
-        }
-    }
-
     /// Gives `take` the scores in nats of each square of `part`, with its place there and its holes.
     fn each_square(
         &self,
-        squares: &Squares,
+        ground: &Ground,
         shares: &Shares,
         part: Rect,
         mut take: impl FnMut(Rect, &[Plane<f32>], &Mask),
     ) {
         let is_learned: Vec<bool> = self.weights.classes.iter().map(|class| !class.is_absent()).collect();
-        let (mut scores, mut network) = (vec![[0.0; AREA]; self.classes.outputs()], Vec::new());
-        self.each_input(squares, part, |place, inputs, holes| {
+        let mut network = Vec::new();
+        self.scorer.each_square(&self.weights.recipe, ground, |place, scores| {
             let (size, y, x) = ((place.height, place.width), part.top + place.top, part.left + place.left);
-            self.classes.apply(inputs, &mut scores, self.isa);
+            let holes = &holes_of(&ground.valid[index(part, y, x)..], part.width, size);
             if let Some(gain) = self.gain {
-                let (given, around) = &squares.given;
+                let (given, around) = ground.given();
                 // The weights' best class must be one that is allowed, since the others are placed by it.
-                rule_out(&mut scores, &shares.ruled_out, part.width, place);
+                rule_out(scores, &shares.ruled_out, part.width, place);
                 vectorised!(self.isa, _S => {
                     network.clear();
                     for band in given.values.chunks_exact(around.area()).take(scores.len()) {
                         network.push(square(&band[index(*around, y, x)..], around.width, size));
                     }
                     let trust = square(&shares.trust[index(shares.rect, y, x)..], shares.rect.width, size);
-                    blend(&mut scores, gain, &network, &is_learned, (&trust, &flags_of(&holes.map(|row| !row))));
+                    blend(scores, gain, &network, &is_learned, (&trust, &flags_of(&holes.map(|row| !row))));
                 });
-                rule_out(&mut scores, &shares.ruled_out, part.width, place);
+                rule_out(scores, &shares.ruled_out, part.width, place);
             }
-            take(place, &scores, if self.has_holes { holes } else { &NO_PIXELS });
+            take(place, scores, if self.has_holes { holes } else { &NO_PIXELS });
         });
     }
 
-    fn build(&self, squares: &Squares, shares: &Shares, part: Rect, builder: &mut Builder<f32>) {
-        if self.gain.is_none() {
-            return self.each_input(squares, part, |_, inputs, holes| {
-                vectorised!(self.isa, S => {
-                    self.classes.stream::<S>(inputs, #[inline(always)] |label, plane| builder.add(label as Label, plane));
-                    builder.end_block(if self.has_holes { holes } else { &NO_PIXELS });
-                });
-            });
-        }
-        self.each_square(squares, shares, part, |_, scores, holes| {
+    fn build(&self, ground: &Ground, shares: &Shares, part: Rect, builder: &mut Builder<f32>) {
+        self.each_square(ground, shares, part, |_, scores, holes| {
             vectorised!(self.isa, _S => {
                 for (label, plane) in scores.iter().enumerate() {
                     builder.add(label as Label, plane);
@@ -443,24 +406,24 @@ impl Weighted {
 
     /// The planes of a rectangle that is no larger than a block.
     fn make(&self, part: Rect) -> Result<Planes, InputError> {
-        let (features, shares) = (self.squares(part)?, self.shares(part)?);
+        let (ground, shares) = (self.ground(part)?, self.shares(part)?);
         let labels = self.shape().labels;
         let count = blocks_of(part.height, part.width).count() * labels;
         let values = if let WeightScale::Fine(steps) = self.scale {
             let mut builder = Builder::new(part.height, part.width, count);
-            self.build(&features, &shares, part, &mut builder);
+            self.build(&ground, &shares, part, &mut builder);
             Values::Floats(builder.finish(), steps)
         } else {
             let mut builder = Builder::new(part.height, part.width, count);
-            self.each_square(&features, &shares, part, |_, scores, holes| {
+            self.each_square(&ground, &shares, part, |_, scores, holes| {
                 round_coarsely(scores, self.steps as f32, holes, &mut builder);
             });
             Values::Words(builder.finish(), self.remainders)
         };
         Ok(Planes {
             scores: Scores::new(labels, self.score_shift, values, self.isa),
-            across: self.edges(&features.kinds[0], (0, 1), &shares, part),
-            along: self.edges(&features.kinds[1], (1, 0), &shares, part),
+            across: self.edges(&ground.kinds[0], (0, 1), &shares, part),
+            along: self.edges(&ground.kinds[1], (1, 0), &shares, part),
             ..Planes::default()
         })
     }
@@ -472,23 +435,6 @@ impl Weighted {
             (rect.left..rect.right()).step_by(side).map(move |left| Rect { top, left, height: side, width: side })
         };
         (rect.top..rect.bottom()).step_by(side).flat_map(row).filter_map(move |part| part.intersection(rect))
-    }
-
-    /// The planes of the blocks that touch a rectangle, which this thread keeps.
-    fn kept_blocks(&self, rect: Rect) -> Result<Vec<(Rect, Rc<Planes>)>, InputError> {
-        let identity = Arc::downgrade(&self.identity);
-        KEPT.with_borrow_mut(|kept| {
-            kept.retain(|(owner, ..)| owner.ptr_eq(&identity));
-            let block = |id| {
-                if !kept.iter().any(|(_, other, _)| *other == id) {
-                    kept.drain(..(kept.len() + 1).saturating_sub((KEPT_EDGE / self.weights.block()).pow(2) as usize));
-                    kept.push_back((identity.clone(), id, self.make(self.blocks.rect(id))?.into()));
-                }
-                let (.., made) = kept.iter().find(|(_, other, _)| *other == id).expect("it was just made");
-                Ok((self.blocks.rect(id), made.clone()))
-            };
-            self.blocks.covering(rect).map(block).collect()
-        })
     }
 }
 
@@ -525,7 +471,7 @@ impl Grid for Weighted {
     }
 
     fn shape(&self) -> Shape {
-        self.blocks.shape()
+        self.shape
     }
 
     fn penalty(&self) -> Option<&[u32]> {
@@ -558,13 +504,8 @@ impl Grid for Weighted {
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
         planes.scores = Scores::default();
-        // A larger rectangle gains nothing, and would hold more blocks than are counted.
-        let is_small = rect.height.max(rect.width) as u64 <= KEPT_EDGE;
-        let parts = match planes.reader == Reader::Patches && self.weights.recipe.windows > 0 && is_small {
-            true => self.kept_blocks(rect)?,
-            false => self.parts(rect).map(|part| Ok((part, self.make(part)?.into()))).collect::<Result<_, _>>()?,
-        };
-        let sources: Vec<_> = parts.iter().map(|(part, planes)| (*part, &**planes)).collect();
+        let parts: Vec<_> = self.parts(rect).map(|part| Ok((part, self.make(part)?))).collect::<Result<_, _>>()?;
+        let sources: Vec<_> = parts.iter().map(|(part, planes)| (*part, planes)).collect();
         planes.gather(rect, &sources).expect("all parts are of one kind");
         Ok(())
     }

@@ -297,7 +297,7 @@ impl FeatureFiles {
         if let Some(kind) = self.scores {
             let network = Network::new(features, kind, self.features.raster().is_some_and(|it| it.header.is_whole));
             features = match self.filter.zip(guide.clone()) {
-                Some((filter, guide)) => filter.open(network, guide),
+                Some((filter, guide)) => Arc::new(filter.open(network, guide)),
                 None => Arc::new(network),
             };
         }

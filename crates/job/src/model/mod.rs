@@ -2,6 +2,7 @@
 
 mod graph;
 mod layers;
+mod made;
 mod map;
 mod min_area;
 mod origin;
@@ -26,6 +27,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Backdrop, Goal, Settings};
 pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
 pub(crate) use layers::{FAR_REACH, InputLayer, Role};
+pub use made::KeptScores;
+use made::Made;
 pub use map::Map;
 use map::{MapModel, MapReading};
 pub(crate) use packed::Packed;
@@ -333,8 +336,26 @@ impl Model {
         }
     }
 
-    /// The memory that a node could use besides, to decode its blocks less often.
+    /// Keeps the scores that this process makes of it, if those are dear, for a confidence that is written after the job.
+    pub fn keep_scores(&self) -> Option<KeptScores> {
+        self.made().as_ref().map(Made::keep)
+    }
+
+    fn made(&self) -> Option<Made<'_>> {
+        match self {
+            Model::Weighted(weighted) => weighted.made(),
+            Model::Map(map) => map.made(),
+            Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) => None,
+        }
+    }
+
+    /// The memory that a node could use besides, to decode its blocks and to make their scores less often.
     pub(crate) fn cache_bytes(&self) -> u64 {
+        let is_merged = matches!(self, Model::Map(map) if map.is_merged());
+        self.made().map_or(0, |made| made.cache_bytes(is_merged)).max(self.input_cache_bytes())
+    }
+
+    fn input_cache_bytes(&self) -> u64 {
         /// Scenes are read again in every round, so any amount helps.
         const SCENES_BYTES: u64 = 2 << 30;
         match self {

@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use seamline_model::math::Floats;
-use seamline_model::planes::{AREA, Block, Reader, Rim, SIDE};
+use seamline_model::planes::{AREA, Block, Reader, Rim, SIDE, blocks_of};
 use seamline_model::{Grid, InputError, Isa, Label, Planes, Rect};
 use seamline_raster::{cache, rects, z_order};
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,10 @@ use super::vicinity::Vicinity;
 use crate::model::{FAR_REACH, Ground};
 use crate::{About, Blobs, Spec};
 
-/// The model is read in squares of this side, which are the blocks of most files, and those in rows of planes.
+/// The model is read in squares of this side, which are the blocks of most files. With more than so many bytes in the
+/// planes of one, it is read in rows of blocks.
 const SQUARE: usize = 256;
+const SQUARE_BYTES_MAX: u64 = 4 << 20;
 
 /// A cost is a word with this many bits after the point of a nat. So it is at most 32 nats.
 const COST_BITS: i32 = 11;
@@ -86,19 +88,21 @@ impl Conditionals {
         let (mut planes, mut chosen) =
             (Planes { rim: Rim::Unwanted, reader: Reader::Confidence, ..Planes::default() }, [0; AREA]);
         self.grid.expect(read);
-        for row in squares.into_iter().flat_map(|square| rects::parts(square, SIDE, SQUARE)) {
-            self.grid.planes(row, &mut planes)?;
+        let height = if self.grid.plane_bytes() * (SQUARE * SQUARE) as u64 <= SQUARE_BYTES_MAX { SQUARE } else { SIDE };
+        for part in squares.into_iter().flat_map(|square| rects::parts(square, height, SQUARE)) {
+            self.grid.planes(part, &mut planes)?;
             planes.scores.drop_preferences();
             let costs = planes.costs(self.shift, self.isa);
             let holes = vicinity.as_ref().and(self.hole).map(|_| planes.scores.holes());
-            for (column, left) in (row.left..row.right()).step_by(SIDE).enumerate() {
-                let (block, whole) = (costs.block(0, column), Rect { top: row.top, left, height: SIDE, width: SIDE });
+            for Rect { top, left, .. } in blocks_of(part.height, part.width) {
+                let block = costs.block(top as usize / SIDE, left as usize / SIDE);
+                let whole = Rect { top: part.top + top, left: part.left + left, height: SIDE, width: SIDE };
                 if let Some(vicinity) = &mut vicinity {
                     let mut is_absent = [true; AREA];
-                    rects::copy((holes.as_deref().unwrap_or(&[false; SIDE * SQUARE]), row), (&mut is_absent, whole), 1);
-                    vicinity.set((row.top, left), &self.sums_of_block(&block, &is_absent));
+                    rects::copy((holes.as_deref().unwrap_or(&[false; SQUARE * SQUARE]), part), (&mut is_absent, whole), 1);
+                    vicinity.set((whole.top, whole.left), &self.sums_of_block(&block, &is_absent));
                 }
-                let Some(place) = whole.intersection(row).and_then(|it| it.intersection(rect)) else { continue };
+                let Some(place) = whole.intersection(part).and_then(|it| it.intersection(rect)) else { continue };
                 rects::copy((labels, rect), (&mut chosen, whole), 1);
                 let found = self.isa.run(
                     #[inline(always)]
@@ -112,7 +116,6 @@ impl Conditionals {
                 }
             }
         }
-        seamline_learn::forget_blocks();
         if let Some((vicinity, ground)) = vicinity.zip(self.ground) {
             let pins = self.grid.pins(rect)?;
             let places = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));

@@ -12,8 +12,10 @@
 mod contrast;
 mod fit;
 mod plane;
-mod squares;
+mod scorer;
+mod windows;
 
+use seamline_model::math::Floats;
 use seamline_model::{Image, InputError, Isa, Pixels, Rect, vectorised};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +24,8 @@ use crate::config::WINDOWS_MAX;
 use crate::matrix::{Strided, multiply, padded};
 pub use contrast::{Contrast, NO_EDGE, TERMS};
 use plane::Plane;
-pub(crate) use squares::{Layer, Squares, forget_squares};
+pub(crate) use scorer::{Ground, Scorer};
+use windows::Stream;
 
 /// The variance below which all windows count as equally flat. It hides the rounding of squares.
 const VARIANCE_FLOOR: f32 = 1e-4;
@@ -59,6 +62,8 @@ pub struct Recipe {
 
 /// So many short rows share a product with the hidden units' weights.
 const SPANS_AT_ONCE: usize = 4;
+/// So many pixels of a row are scaled and mixed at a time.
+const RUN: usize = 64;
 
 /// The features of a rectangle of pixels, and the kinds of the edges that touch it.
 pub struct Features {
@@ -173,10 +178,14 @@ impl Recipe {
 
     /// The most memory that [`Recipe::read`] holds.
     pub fn bytes(&self, height: u64, width: u64) -> u64 {
+        self.layers_bytes(height, width) + 4 * height * (width + 32) * (self.features() as u64 + 1) + Scorer::bytes(self, 0, width as usize)
+    }
+
+    /// The most that reading a rectangle and sorting its edges hold.
+    pub(crate) fn layers_bytes(&self, height: u64, width: u64) -> u64 {
         let margin = 2 * self.margin() as u64;
-        let around = 2 * (self.bands.len() + self.guide.len()) + self.components.len() + 2 * self.leading + 8;
-        4 * ((height + margin) * (width + margin) * around as u64
-            + height * (width + 32) * (self.features() as u64 + 8))
+        let around = 2 * (self.bands.len() + self.guide.len()) + self.components.len() + 2;
+        4 * ((height + margin) * (width + margin) * around as u64 + 11 * (height + 6) * (width + 6))
     }
 
     /// Makes the features of a rectangle of an image that has this recipe's bands.
@@ -190,12 +199,8 @@ impl Recipe {
         // Features that lay a power of two apart would fight for the same lines of the cache.
         let (pitch, depth) = (padded(rect.width) | 16, self.features() + 1);
         let mut values = vec![0.0; rect.height * depth * pitch];
-        let mut put = |feature: usize, plane: &Plane| {
-            for (into, row) in values.chunks_exact_mut(depth * pitch).zip(plane.rows(0, 0)) {
-                into[feature * pitch..][..rect.width].copy_from_slice(row);
-            }
-        };
-        self.each_input(&layers, &mut put, isa);
+        let mut stream = Stream::new(self, &layers, isa);
+        values.chunks_mut(windows::ROWS * depth * pitch).for_each(|rows| stream.fill(rows, depth, pitch));
         if skip.contains(&true) {
             let spans = skip.chunks_exact(rect.width).map(span_without).enumerate().filter(|it| !it.1.is_empty());
             let spans = Vec::from_iter(spans.map(|(y, span)| (y * depth * pitch + span.start, span.len())));
@@ -220,46 +225,6 @@ impl Recipe {
     /// How far beyond a rectangle its features and contrasts reach.
     pub fn margin(&self) -> usize {
         (3usize.pow(self.windows as u32) / 2).max(contrast::REACH)
-    }
-
-    /// Gives `put` each feature before the hidden units, with its number. One component passes through all windows before
-    /// the next begins, so that its sums stay in the processor's cache.
-    fn each_input(&self, layers: &Layers, put: &mut dyn FnMut(usize, &Plane), isa: Isa) {
-        layers.components.iter().enumerate().for_each(|(number, plane)| put(number, plane));
-        if self.windows == 0 {
-            return;
-        }
-        let reaches = || (0..self.windows as u32).map(|window| 3usize.pow(window));
-        vectorised!(isa, _S => {
-            let (mut counts, mut divisors) = (layers.present.clone(), Vec::new());
-            for reach in reaches() {
-                counts = counts.widen(reach);
-                let inner = counts.within(0);
-                divisors.push(inner.zip(&inner, |count, _| count.max(1.0)));
-            }
-            let [mut sums, mut wider, mut inner] = <[Plane; 3]>::default();
-            let mut means = vec![Plane::default(); self.windows];
-            for (component, plane) in layers.components[..self.leading].iter().enumerate() {
-                for is_squared in [false, true] {
-                    if is_squared {
-                        sums.set_to_zip(plane, plane, |a, b| a * b);
-                    }
-                    for (window, (reach, divisors)) in reaches().zip(&divisors).enumerate() {
-                        wider.set_to_wider(if window > 0 || is_squared { &sums } else { plane }, reach);
-                        std::mem::swap(&mut sums, &mut wider);
-                        let number = layers.components.len() + 2 * window * self.leading + component;
-                        if is_squared {
-                            inner.set_to_zip(&sums, divisors, |sum, count| sum / count);
-                            wider.set_to_zip(&inner, &means[window], spread);
-                            put(number + self.leading, &wider);
-                        } else {
-                            means[window].set_to_zip(&sums, divisors, |sum, count| sum / count);
-                            put(number, &means[window]);
-                        }
-                    }
-                }
-            }
-        });
     }
 
     /// Adds the hidden units and the constant to each row of features.
@@ -304,34 +269,49 @@ impl Recipe {
 
     /// The same from the pixels around the rectangle, band by band.
     fn layers_of(&self, (pixels, around): (Pixels, Rect), rect: Rect, margin: usize, isa: Isa) -> Layers {
-        let zeros = Plane::zeros(rect, margin);
-        let (components, guide) = (vec![zeros.clone(); self.components.len()], vec![zeros.clone(); self.guide.len()]);
-        let mut layers = Layers { present: zeros, components, guide, given: Default::default() };
-        let mixing = self.components.concat();
-        let (depth, width) = (pixels.values.len() / around.area(), padded(around.width));
-        // One row at a time, as `[band][pixel]` and then as `[component][pixel]`.
-        let (mut scaled, mut mixed) = (vec![0.0; depth * width], vec![0.0; self.components.len() * width]);
-        let x = around.left as i64 - rect.left as i64;
-        let rows = pixels.valid.chunks_exact(around.width).enumerate();
-        for (y, (row, valid)) in (around.top as i64 - rect.top as i64..).zip(rows) {
-            let bands = self.bands.iter().chain(&self.guide).zip(scaled.chunks_exact_mut(width));
+        let zeros = |count: usize| (0..count).map(|_| Plane::zeros(rect, margin)).collect::<Vec<_>>();
+        let (mut present, mut components, mut guide) =
+            (Plane::zeros(rect, margin), zeros(self.components.len()), zeros(self.guide.len()));
+        // Each of a network's scores is a component by itself, so most weights may be 0.
+        let terms = |weights: &Vec<f32>| (0..).zip(weights.iter().copied()).filter(|&(_, weight)| weight != 0.0).collect();
+        let mixing: Vec<Vec<(usize, f32)>> = self.components.iter().map(terms).collect();
+        let in_windows = if self.windows > 0 { self.leading } else { 0 };
+        let mut scaled = vec![[0.0; RUN]; pixels.values.len() / around.area()];
+        vectorised!(isa, _S => for (row, start) in (0..around.height).flat_map(|row| (0..around.width).step_by(RUN).map(move |start| (row, start))) {
+            // The last run overlaps the one before.
+            let length = RUN.min(around.width);
+            let start = start.min(around.width - length);
+            let (y, x) = ((around.top + row as u64) as i64 - rect.top as i64, (around.left + start as u64) as i64 - rect.left as i64);
+            let (first, mut valid) = (row * around.width + start, [false; RUN]);
+            copy_run(&pixels.valid[first..], &mut valid, length);
+            let bands = self.bands.iter().chain(&self.guide).zip(&mut scaled);
             for ((band, scaled), values) in bands.zip(pixels.values.chunks_exact(around.area())) {
-                scaled[..around.width].copy_from_slice(&values[row * around.width..][..around.width]);
-                isa.run(
-                    #[inline(always)]
-                    || band.scale(scaled, valid),
-                );
+                copy_run(&values[first..], scaled, length);
+                band.scale(scaled, &valid);
             }
-            let (bands, guide) = (&scaled[..self.mixed_bands() * width], &scaled[self.bands.len() * width..]);
-            multiply(isa, Strided { values: &mixing, steps: (self.mixed_bands(), 1) }, bands, width, &mut mixed);
-            let planes = layers.components.iter_mut().chain(&mut layers.guide);
-            for (plane, row) in planes.zip(mixed.chunks_exact(width).chain(guide.chunks_exact(width))) {
-                plane.at_mut(y, x)[..around.width].copy_from_slice(&row[..around.width]);
+            for (number, (terms, plane)) in mixing.iter().zip(&mut components).enumerate() {
+                let mut sums = [0.0; RUN];
+                for &(band, weight) in terms {
+                    sums.iter_mut().zip(&scaled[band]).for_each(|(sum, value)| *sum += value * weight);
+                }
+                if number < in_windows {
+                    sums.iter_mut().for_each(|sum| *sum = windows::rounded(*sum));
+                }
+                copy_run(&sums, plane.at_mut(y, x), length);
             }
-            layers.present.at_mut(y, x).iter_mut().zip(valid).for_each(|(into, &valid)| *into = f32::from(valid));
-        }
-        Layers { given: (pixels, around), ..layers }
+            for (plane, scaled) in guide.iter_mut().zip(&scaled[self.bands.len()..]) {
+                copy_run(scaled, plane.at_mut(y, x), length);
+            }
+            present.at_mut(y, x)[..length].iter_mut().zip(valid).for_each(|(into, valid)| *into = f32::from(valid));
+        });
+        Layers { present, components, guide, given: (pixels, around) }
     }
+}
+
+/// A whole run is copied without a call.
+#[inline(always)]
+fn copy_run<T: Copy>(from: &[T], to: &mut [T], length: usize) {
+    if length == RUN { to[..RUN].copy_from_slice(&from[..RUN]) } else { to[..length].copy_from_slice(&from[..length]) }
 }
 
 /// From the first pixel of a row that is not skipped to the last.
@@ -355,7 +335,7 @@ impl Band {
     fn scale(self, values: &mut [f32], valid: &[bool]) {
         let factor = 1.0 / self.deviation;
         for (value, &valid) in values.iter_mut().zip(valid) {
-            let scaled = (value.max(self.least).min(self.most) - self.mean) * factor;
+            let scaled = (value.greater(self.least).lesser(self.most) - self.mean) * factor;
             *value = if valid { scaled } else { 0.0 };
         }
     }

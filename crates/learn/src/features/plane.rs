@@ -2,6 +2,8 @@
 
 use seamline_model::Rect;
 
+use crate::matrix::LANES;
+
 #[derive(Clone, Default)]
 pub struct Plane {
     rect: Rect,
@@ -10,8 +12,9 @@ pub struct Plane {
 }
 
 impl Plane {
+    /// A vector can be read from any of its pixels on.
     pub fn zeros(rect: Rect, margin: usize) -> Plane {
-        Plane { rect, margin, values: vec![0.0; (rect.height + 2 * margin) * (rect.width + 2 * margin)] }
+        Plane { rect, margin, values: vec![0.0; (rect.height + 2 * margin) * (rect.width + 2 * margin) + LANES] }
     }
 
     pub fn rect(&self) -> Rect {
@@ -19,7 +22,7 @@ impl Plane {
     }
 
     /// The values from one row to the next.
-    pub fn stride(&self) -> usize {
+    fn stride(&self) -> usize {
         self.rect.width + 2 * self.margin
     }
 
@@ -58,7 +61,7 @@ impl Plane {
 
     /// The same in this plane's memory.
     #[inline(always)]
-    pub fn set_to_zip(&mut self, first: &Plane, second: &Plane, function: impl Fn(f32, f32) -> f32) {
+    fn set_to_zip(&mut self, first: &Plane, second: &Plane, function: impl Fn(f32, f32) -> f32) {
         let margin = first.margin.min(second.margin);
         let rows = first.rows(margin, margin).zip(second.rows(margin, margin));
         for (own, (first, second)) in self.reshape(first.rect, margin).zip(rows) {
@@ -88,11 +91,10 @@ impl Plane {
 
     /// The same in this plane's memory.
     #[inline(always)]
-    pub fn set_to_wider(&mut self, sums: &Plane, reach: usize) {
+    fn set_to_wider(&mut self, sums: &Plane, reach: usize) {
         /// The last vector overlaps the one before, since a row is too short for a loop over what is left.
         #[inline(always)]
         fn add(sums: &mut [f32], [a, b, c]: [&[f32]; 3]) {
-            const LANES: usize = 16;
             let Some(last) = sums.len().checked_sub(LANES) else {
                 return sums.iter_mut().enumerate().for_each(|(i, sum)| *sum = a[i] + b[i] + c[i]);
             };

@@ -8,6 +8,7 @@
 //! or less between classes that the [legend](Legend) makes kin. Pixels without data are [holes](holes).
 
 mod area;
+mod blocks;
 mod borders;
 mod calibration;
 mod fill;
@@ -35,10 +36,11 @@ use seamline_model::{Planes, power_of_two};
 use serde::{Deserialize, Serialize};
 
 pub use self::network::ScoreRecipe;
-use self::network::{Filter, Network};
+use self::network::{FEW_LABELS, Filter, Network};
 use crate::read::{STRIPE_BYTES, Scrutiny, TILE_SIDE};
 use crate::{Legend, Raster};
 pub use area::Area;
+pub use blocks::in_blocks;
 pub use calibration::Calibration;
 use filtered::FilteredGrid;
 pub use guide::Guide;
@@ -219,6 +221,11 @@ impl Scored {
         decoding.chain([guide, filter, cells, 4 * STRIPE_BYTES as u64]).fold(0, u64::saturating_add)
     }
 
+    /// The side of the [blocks](in_blocks) that its grid is to be made in, if its scores are dear to make.
+    pub fn block_side(&self) -> Option<usize> {
+        self.filter.map(|_| Filter::BLOCK)
+    }
+
     /// The memory that a process could use besides, for the blocks that wait for their tiles and the planes of tiles that return.
     pub fn cache_bytes(&self) -> u64 {
         const PLANES_BYTES_MAX: u64 = 256 << 20;
@@ -280,8 +287,11 @@ impl Scored {
         let Some((filter, guide)) = filter else { return Ok(Arc::new(plain)) };
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
         let stored = Arc::new(self.raster.opened_as_scores(self.kind == ScoreKind::Logits)?);
+        let is_plain = |values: [f32; 256]| values.into_iter().eq((0..=u8::MAX).map(f32::from));
+        let has_plain_bytes =
+            self.kind == ScoreKind::Probabilities && shape.labels > FEW_LABELS && stored.byte_values().is_some_and(is_plain);
         let scores = filter.open(Network::new(stored, self.kind, is_whole), guide);
-        Ok(Arc::new(FilteredGrid { grid: plain, scores, steps: self.scale.steps().ok_or_else(no_export)?, isa }))
+        Ok(Arc::new(FilteredGrid::new(plain, scores, has_plain_bytes, self.scale.steps().ok_or_else(no_export)?, isa)))
     }
 }
 

@@ -1,15 +1,18 @@
 //! A network's scores as an [`Image`] of log probabilities, whatever form they were stored in.
 
 mod filter;
+mod smoother;
 
 use std::sync::Arc;
 
-use seamline_model::math::{exp_f32, ln_f32};
-use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_model::math::{Floats, exp_f32, ln_f32};
+use seamline_model::planes::transpose;
+use seamline_model::{Image, InputError, Pixels, Rect, vectorised};
 use serde::{Deserialize, Serialize};
 
 use crate::ScoreKind;
 pub use filter::Filter;
+pub(super) use filter::{Filtered, FilteredBlock};
 
 /// The classes that a network all but rules out share this much. With five classes that is what a byte of 0 stands for,
 /// so floats and bytes give much the same numbers.
@@ -40,7 +43,7 @@ pub(crate) struct Network {
     /// What a single band of probabilities holds where the second class is certain.
     certain: f32,
     /// Whole numbers may be logits that lack their scale, and a probability of 0 may only have been rounded.
-    may_hold_masks: bool,
+    pub may_hold_masks: bool,
 }
 
 impl Network {
@@ -49,37 +52,44 @@ impl Network {
         Network { stored, kind, certain: if is_whole { u8::MAX.into() } else { 1.0 }, may_hold_masks }
     }
 
-    /// Gives numbers in proportion to the probabilities. A pixel without data gets equal ones.
+    /// Gives numbers in proportion to the probabilities, class by class. A pixel without data gets equal ones.
     fn read_odds(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        self.stored.read(rect, pixels)?;
-        let (bands, is_logits) = (self.stored.bands(), self.kind == ScoreKind::Logits);
-        let allowed = 0.0..=if bands == 1 { SIGMOID_MAX * self.certain } else { u32::MAX as f32 };
-        let is_wrong = |&at: &usize| !allowed.contains(&pixels.values[at]) && pixels.valid[at / bands];
-        if !is_logits && let Some(at) = (0..pixels.values.len()).find(is_wrong) {
-            let (y, x) = (rect.top + (at / bands / rect.width) as u64, rect.left + (at / bands % rect.width) as u64);
+        self.stored.read_bands(rect, pixels)?;
+        let (bands, area, is_logits) = (self.stored.bands(), rect.area(), self.kind == ScoreKind::Logits);
+        let Pixels { values, valid } = pixels;
+        if valid.contains(&false) {
+            vectorised!(crate::isa(), _S => for band in values.chunks_exact_mut(area) {
+                band.iter_mut().zip(&*valid).for_each(|(value, &is_valid)| *value = if is_valid { *value } else { 0.0 });
+            });
+        }
+        let most = if bands == 1 { SIGMOID_MAX * self.certain } else { u32::MAX as f32 };
+        let is_allowed = |value: f32| (value >= 0.0) & (value <= most);
+        if !is_logits
+            && !vectorised!(crate::isa(), _S => values.iter().fold(true, |all, &value| all & is_allowed(value)))
+            && let Some(at) = (0..values.len()).filter(|&at| !is_allowed(values[at])).min_by_key(|at| at % area)
+        {
+            let (y, x) = (rect.top + (at % area / rect.width) as u64, rect.left + (at % rect.width) as u64);
             return Err(InputError::Invalid(format!(
                 "{} holds {} at row {y}, column {x}, which is no probability; if these are logits, give --scores logits",
                 self.name(),
-                pixels.values[at]
+                values[at]
             )));
         }
         if bands == 1 {
+            values.extend_from_within(..);
             let first = |second: f32| if is_logits { 0.0 } else { (self.certain - second).max(0.0) };
-            pixels.values = pixels.values.iter().flat_map(|&second| [first(second), second]).collect();
-        }
-        for (values, &is_valid) in pixels.values.chunks_exact_mut(self.bands()).zip(&pixels.valid) {
-            if !is_valid {
-                values.fill(0.0);
-            } else if is_logits {
-                let best = best_logit(values);
-                values.iter_mut().for_each(|value| *value = value.min(best) - best);
-            }
+            values[..area].iter_mut().for_each(|value| *value = first(*value));
         }
         if is_logits {
-            crate::isa().run(
-                #[inline(always)]
-                || pixels.values.iter_mut().for_each(|value| *value = exp_f32(value.max(-30.0))),
-            );
+            let mut bests = vec![f32::MIN; area];
+            vectorised!(crate::isa(), _S => {
+                for band in values.chunks_exact(area) {
+                    bests.iter_mut().zip(band).for_each(|(best, logit)| *best = logit.greater(*best));
+                }
+                for band in values.chunks_exact_mut(area) {
+                    band.iter_mut().zip(&bests).for_each(|(value, best)| *value = exp_f32((*value - best).greater(-30.0)));
+                }
+            });
         }
         Ok(())
     }
@@ -89,22 +99,32 @@ fn best_logit(logits: &[f32]) -> f32 {
     logits.iter().copied().fold(f32::MIN, f32::max).min(f32::MAX)
 }
 
-/// Makes probabilities of each pixel's odds.
-fn normalise(odds: &mut [f32], labels: usize) {
-    let least = DOUBT / labels as f32;
-    for odds in odds.chunks_exact_mut(labels) {
-        let factor = 1.0 / odds.iter().sum::<f32>().max(f32::MIN_POSITIVE);
-        odds.iter_mut().for_each(|value| *value = (*value * factor).max(least));
+/// No class has a lower probability.
+pub(super) fn least_probability(labels: usize) -> f32 {
+    DOUBT / labels as f32
+}
+
+/// Makes log probabilities of the odds of so many pixels, which lie class by class.
+#[inline(always)]
+fn take_logarithms(odds: &mut [f32], area: usize) {
+    let (least, mut factors) = (least_probability(odds.len() / area), vec![0.0; area]);
+    for class in odds.chunks_exact(area) {
+        factors.iter_mut().zip(class).for_each(|(sum, value)| *sum += value);
+    }
+    factors.iter_mut().for_each(|sum| *sum = 1.0 / sum.greater(f32::MIN_POSITIVE));
+    for class in odds.chunks_exact_mut(area) {
+        class.iter_mut().zip(&factors).for_each(|(value, factor)| *value = ln_f32((*value * factor).greater(least)));
     }
 }
 
-/// Makes log probabilities of them.
-fn take_logarithms(odds: &mut [f32], labels: usize) {
-    normalise(odds, labels);
-    crate::isa().run(
-        #[inline(always)]
-        || odds.iter_mut().for_each(|value| *value = ln_f32(*value)),
-    );
+/// [`Image::read`], for an image that is made band by band.
+fn read_by_pixels(image: &dyn Image, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+    let (bands, area, mut apart) = (image.bands(), rect.area(), Pixels::default());
+    image.read_bands(rect, &mut apart)?;
+    pixels.resize(rect, bands);
+    vectorised!(crate::isa(), S => transpose::<S, f32>((&apart.values, area), (&mut pixels.values, bands), bands, area));
+    pixels.valid = apart.valid;
+    Ok(())
 }
 
 impl Image for Network {
@@ -147,6 +167,12 @@ impl Image for Network {
     }
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        self.read_odds(rect, pixels).map(|()| take_logarithms(&mut pixels.values, self.bands()))
+        read_by_pixels(self, rect, pixels)
+    }
+
+    fn read_bands(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        self.read_odds(rect, pixels)?;
+        vectorised!(crate::isa(), _S => take_logarithms(&mut pixels.values, rect.area()));
+        Ok(())
     }
 }

@@ -12,8 +12,7 @@
 use std::sync::Arc;
 
 use seamline_model::planes::{
-    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise,
-    square,
+    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise, square,
 };
 use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP, power_of_two, vectorised};
 use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, Tiling};
@@ -225,7 +224,8 @@ impl Weights {
     /// The memory that reading a [grid](Weights::grid) takes on each thread.
     pub fn reading_bytes(&self) -> u64 {
         let (labels, side) = (self.classes.len(), self.block());
-        let kept = self.kept_block_side().map_or(0, |_| (PIXELS_AT_HAND * 8 / labels.max(8) as u64).max(PIXELS_AT_HAND / 3));
+        let kept =
+            self.kept_block_side().map_or(0, |_| (PIXELS_AT_HAND * 8 / labels.max(8) as u64).max(PIXELS_AT_HAND / 3));
         (kept + side * side) * Planes::pixel_bytes_max::<f32>(labels)
             + self.recipe.layers_bytes(side, side)
             + Scorer::bytes(&self.recipe, labels, side as usize)

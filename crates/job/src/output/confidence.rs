@@ -99,7 +99,11 @@ impl Conditionals {
                 let whole = Rect { top: part.top + top, left: part.left + left, height: SIDE, width: SIDE };
                 if let Some(vicinity) = &mut vicinity {
                     let mut is_absent = [true; AREA];
-                    rects::copy((holes.as_deref().unwrap_or(&[false; SQUARE * SQUARE]), part), (&mut is_absent, whole), 1);
+                    rects::copy(
+                        (holes.as_deref().unwrap_or(&[false; SQUARE * SQUARE]), part),
+                        (&mut is_absent, whole),
+                        1,
+                    );
                     vicinity.set((whole.top, whole.left), &self.sums_of_block(&block, &is_absent));
                 }
                 let Some(place) = whole.intersection(part).and_then(|it| it.intersection(rect)) else { continue };

@@ -11,10 +11,14 @@
 //! where each curve falls from 1 as the rank grows. Ranks come in a few levels, so an edge is of one of some two hundred
 //! *kinds*, and its strength is looked up.
 
-use seamline_model::{InputError, Isa, Rect};
+use fearless_simd::SimdBase;
+use seamline_model::math::Floats;
+use seamline_model::{InputError, Isa, vectorised};
 use serde::{Deserialize, Serialize};
 
+use super::plane::load;
 use super::{Layers, Plane};
+use crate::matrix::LANES;
 
 /// The kind of an edge that leaves the image or touches a pixel without data.
 pub const NO_EDGE: u8 = u8::MAX;
@@ -66,7 +70,7 @@ impl Contrast {
         is_coarse: bool,
         isa: Isa,
     ) -> Result<Contrast, InputError> {
-        let mut contrast = Contrast { weights: weights_of_bands(sample())?, ..Contrast::default() };
+        let mut contrast = Contrast { weights: weights_of_bands(sample(), isa)?, ..Contrast::default() };
         let mut pixels = Vec::new();
         let mut windows = Vec::new();
         for layers in sample() {
@@ -129,23 +133,21 @@ impl Contrast {
     }
 
     fn measure(&self, layers: &Layers, isa: Isa) -> [Edges; 2] {
-        let present = layers.present.within(REACH);
-        let counts = present.widen(1);
-        let shares = counts.zip(&counts, |count, _| 1.0 / count.max(1.0));
-        let mut both = DIRECTIONS.map(|direction| Edges::new(&present, direction));
-        for (plane, &weight) in layers.guide().iter().zip(&self.weights) {
-            isa.run(
-                #[inline(always)]
-                || {
-                    let means = plane.within(REACH).widen(1).zip(&shares, |sum, share| sum * share);
-                    for (edges, direction) in both.iter_mut().zip(DIRECTIONS) {
-                        add_squares(plane, direction, 0, weight, &mut edges.pixels);
-                        add_squares(&means, direction, 1, weight, &mut edges.windows);
-                    }
-                },
-            );
-        }
-        both
+        let blank = || Plane::zeros(layers.present.rect(), REACH - 1);
+        let (mut shares, mut means) = (blank(), Vec::from_iter(layers.guide().iter().map(|_| blank())));
+        vectorised!(isa, S => {
+            shares.set_to_sums::<S>(&layers.present);
+            shares.values_mut().iter_mut().for_each(|count| *count = 1.0 / count.greater(1.0));
+            for (means, plane) in means.iter_mut().zip(layers.guide()) {
+                means.set_to_sums::<S>(plane);
+                means.values_mut().iter_mut().zip(shares.values_mut()).for_each(|(sum, share)| *sum *= *share);
+            }
+        });
+        DIRECTIONS.map(|direction| Edges {
+            exists: existing(&layers.present, direction, isa),
+            pixels: squared_distances(layers.guide(), &self.weights, (&layers.present, direction), 0, isa),
+            windows: squared_distances(&means, &self.weights, (&layers.present, direction), 1, isa),
+        })
     }
 }
 
@@ -184,39 +186,51 @@ struct Edges {
     windows: Vec<f32>,
 }
 
-impl Edges {
-    fn new(present: &Plane, direction: Direction) -> Edges {
-        let mut exists = Vec::new();
-        for (first, second) in ends(present, direction, 0) {
-            exists.extend(first.iter().zip(second).map(|(first, second)| first * second > 0.0));
+/// Whether both ends of each edge have data.
+fn existing(present: &Plane, (down, right): Direction, isa: Isa) -> Vec<bool> {
+    let width = present.rect().width + right as usize;
+    let mut exists = vec![false; (present.rect().height + down as usize) * width];
+    vectorised!(isa, _S => for (y, row) in (0..).zip(exists.chunks_exact_mut(width)) {
+        for ((exists, first), second) in row.iter_mut().zip(present.at(y - down, -right)).zip(present.at(y, 0)) {
+            *exists = first * second > 0.0;
         }
-        Edges { pixels: vec![0.0; exists.len()], windows: vec![0.0; exists.len()], exists }
-    }
+    });
+    exists
 }
 
-/// For each row of edges, a plane's values at their two ends, or `out` pixels further out.
-#[inline(always)]
-fn ends(plane: &Plane, (down, right): Direction, out: i64) -> impl Iterator<Item = (&[f32], &[f32])> {
-    let Rect { height, width, .. } = plane.rect();
-    let row = move |y: i64, offset: i64| &plane.at(y + offset * down, offset * right)[..width + right as usize];
-    (0..height as i64 + down).map(move |y| (row(y, -out - 1), row(y, out)))
-}
-
-#[inline(always)]
-fn add_squares(plane: &Plane, direction: Direction, out: i64, weight: f32, sums: &mut [f32]) {
-    let width = plane.rect().width + direction.1 as usize;
-    for ((first, second), sums) in ends(plane, direction, out).zip(sums.chunks_exact_mut(width)) {
-        for ((sum, first), second) in sums.iter_mut().zip(first).zip(second) {
-            *sum += weight * (first - second) * (first - second);
+/// For each edge that touches a plane's rectangle, the weighted sum over some planes of the squared difference between
+/// its two ends, or between the pixels that lie `out` further out.
+fn squared_distances(
+    planes: &[Plane],
+    weights: &[f32],
+    (of, (down, right)): (&Plane, Direction),
+    out: i64,
+    isa: Isa,
+) -> Vec<f32> {
+    let (height, width) = (of.rect().height + down as usize, of.rect().width + right as usize);
+    let (mut sums, mut row) = (Vec::with_capacity(height * width), vec![[0.0; LANES]; width.div_ceil(LANES)]);
+    vectorised!(isa, S => for y in 0..height as i64 {
+        row.fill([0.0; LANES]);
+        for (plane, &weight) in planes.iter().zip(weights) {
+            let [first, second] = [-out - 1, out].map(|by| plane.at(y + by * down, by * right).as_chunks::<LANES>().0);
+            for ((sum, first), second) in row.iter_mut().zip(first).zip(second) {
+                let step = load::<S>(first, 0) - load(second, 0);
+                (load::<S>(sum, 0) + step * weight * step).store_array(sum);
+            }
         }
-    }
+        sums.extend_from_slice(&row.as_flattened()[..width]);
+    });
+    sums
 }
 
 /// The bands of a real guide count alike. Components do not, since many of them may be only noise.
 ///
 /// Neighbours mostly share a class, and the variance of their difference is then `s`. Across a boundary it is about 2.
 /// The logarithm of the two cases' odds weighs a squared difference by `1/s - 1/2`: next to nothing for noise.
-fn weights_of_bands(sample: impl Iterator<Item = Result<Layers, InputError>>) -> Result<Vec<f32>, InputError> {
+fn weights_of_bands(
+    sample: impl Iterator<Item = Result<Layers, InputError>>,
+    isa: Isa,
+) -> Result<Vec<f32>, InputError> {
     let mut squares = Vec::new();
     let mut edges = 0.0;
     for layers in sample {
@@ -226,11 +240,10 @@ fn weights_of_bands(sample: impl Iterator<Item = Result<Layers, InputError>>) ->
         }
         squares.resize(layers.components.len(), 0.0);
         for direction in DIRECTIONS {
-            let Edges { exists, mut pixels, .. } = Edges::new(&layers.present, direction);
+            let exists = existing(&layers.present, direction, isa);
             edges += exists.iter().filter(|&&exists| exists).count() as f64;
             for (total, plane) in squares.iter_mut().zip(&layers.components) {
-                pixels.fill(0.0);
-                add_squares(plane, direction, 0, 1.0, &mut pixels);
+                let pixels = squared_distances(std::slice::from_ref(plane), &[1.0], (plane, direction), 0, isa);
                 let real = pixels.iter().zip(&exists).filter(|(_, exists)| **exists);
                 *total += real.map(|(&square, _)| f64::from(square)).sum::<f64>();
             }

@@ -112,7 +112,7 @@ struct Layers {
 impl Layers {
     fn valid(&self) -> Vec<bool> {
         let mut valid = Vec::with_capacity(self.present.rect().area());
-        self.present.rows(0, 0).for_each(|row| valid.extend(row.iter().map(|&present| present > 0.0)));
+        self.present.rows().for_each(|row| valid.extend(row.iter().map(|&present| present > 0.0)));
         valid
     }
 
@@ -178,14 +178,17 @@ impl Recipe {
 
     /// The most memory that [`Recipe::read`] holds.
     pub fn bytes(&self, height: u64, width: u64) -> u64 {
-        self.layers_bytes(height, width) + 4 * height * (width + 32) * (self.features() as u64 + 1) + Scorer::bytes(self, 0, width as usize)
+        self.layers_bytes(height, width)
+            + 4 * height * (width + 32) * (self.features() as u64 + 1)
+            + Scorer::bytes(self, 0, width as usize)
     }
 
     /// The most that reading a rectangle and sorting its edges hold.
     pub(crate) fn layers_bytes(&self, height: u64, width: u64) -> u64 {
         let margin = 2 * self.margin() as u64;
         let around = 2 * (self.bands.len() + self.guide.len()) + self.components.len() + 2;
-        4 * ((height + margin) * (width + margin) * around as u64 + 11 * (height + 6) * (width + 6))
+        4 * ((height + margin) * (width + margin) * around as u64
+            + (7 + self.contrast.weights.len() as u64) * (height + 6) * (width + 6))
     }
 
     /// Makes the features of a rectangle of an image that has this recipe's bands.
@@ -273,7 +276,8 @@ impl Recipe {
         let (mut present, mut components, mut guide) =
             (Plane::zeros(rect, margin), zeros(self.components.len()), zeros(self.guide.len()));
         // Each of a network's scores is a component by itself, so most weights may be 0.
-        let terms = |weights: &Vec<f32>| (0..).zip(weights.iter().copied()).filter(|&(_, weight)| weight != 0.0).collect();
+        let terms =
+            |weights: &Vec<f32>| (0..).zip(weights.iter().copied()).filter(|&(_, weight)| weight != 0.0).collect();
         let mixing: Vec<Vec<(usize, f32)>> = self.components.iter().map(terms).collect();
         let in_windows = if self.windows > 0 { self.leading } else { 0 };
         let mut scaled = vec![[0.0; RUN]; pixels.values.len() / around.area()];

@@ -1,14 +1,30 @@
 //! One number for each pixel of a rectangle and of a margin around it.
 
+use fearless_simd::f32x16;
+use fearless_simd::prelude::*;
 use seamline_model::Rect;
+use seamline_model::simd::Simd;
 
-use crate::matrix::LANES;
+use crate::matrix::{LANES, padded};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Plane {
     rect: Rect,
     margin: usize,
     values: Vec<f32>,
+}
+
+/// The vector that begins at a place.
+#[inline(always)]
+pub fn load<S: Simd>(values: &[f32], at: usize) -> f32x16<S> {
+    f32x16::from_slice(S::proof(), &values[at..][..LANES])
+}
+
+/// The sum of that one and of two more, which each begin so much further on.
+#[inline(always)]
+pub fn add_three<S: Simd>(row: &[f32], at: usize, apart: usize) -> f32x16<S> {
+    let row = &row[at..][..2 * apart + LANES];
+    load::<S>(row, 0) + load(row, apart) + load(row, 2 * apart)
 }
 
 impl Plane {
@@ -32,89 +48,38 @@ impl Plane {
         &self.values[self.index(y, x)..]
     }
 
+    #[inline(always)]
     pub fn at_mut(&mut self, y: i64, x: i64) -> &mut [f32] {
         let index = self.index(y, x);
         &mut self.values[index..]
     }
 
-    /// The rows of the rectangle, with so many more above and below it, and so many more columns on either side.
-    #[inline(always)]
-    pub fn rows(&self, taller: usize, wider: usize) -> impl Iterator<Item = &[f32]> {
-        let rows = -(taller as i64)..(self.rect.height + taller) as i64;
-        rows.map(move |y| &self.at(y, -(wider as i64))[..self.rect.width + 2 * wider])
+    /// The rows of the rectangle.
+    pub fn rows(&self) -> impl Iterator<Item = &[f32]> {
+        (0..self.rect.height as i64).map(move |y| &self.at(y, 0)[..self.rect.width])
     }
 
-    /// The same with a margin of at most this.
+    /// Sets each value, margin and all, to the sum of the 3 x 3 around it in a plane with a wider margin.
     #[inline(always)]
-    pub fn within(&self, margin: usize) -> Plane {
-        let margin = margin.min(self.margin);
-        Plane { margin, values: self.rows(margin, margin).collect::<Vec<_>>().concat(), ..*self }
-    }
-
-    /// A function of two planes, wherever both have values.
-    #[inline(always)]
-    pub fn zip(&self, other: &Plane, function: impl Fn(f32, f32) -> f32) -> Plane {
-        let mut zipped = Plane::default();
-        zipped.set_to_zip(self, other, function);
-        zipped
-    }
-
-    /// The same in this plane's memory.
-    #[inline(always)]
-    fn set_to_zip(&mut self, first: &Plane, second: &Plane, function: impl Fn(f32, f32) -> f32) {
-        let margin = first.margin.min(second.margin);
-        let rows = first.rows(margin, margin).zip(second.rows(margin, margin));
-        for (own, (first, second)) in self.reshape(first.rect, margin).zip(rows) {
-            for ((own, &first), &second) in own.iter_mut().zip(first).zip(second) {
-                *own = function(first, second);
+    pub fn set_to_sums<S: Simd>(&mut self, other: &Plane) {
+        let (margin, stride) = (self.margin as i64, self.stride());
+        let mut columns = vec![[0.0; LANES]; (stride + 2).div_ceil(LANES) + 1];
+        for y in -margin..self.rect.height as i64 + margin {
+            let [a, b, c] = [y - 1, y, y + 1].map(|y| other.at(y, -margin - 1));
+            for at in 0..(stride + 2).div_ceil(LANES) {
+                (load::<S>(a, at * LANES) + load(b, at * LANES) + load(c, at * LANES)).store_array(&mut columns[at]);
+            }
+            // The last vector spills into the next row, which comes later.
+            for (at, into) in self.at_mut(y, -margin)[..padded(stride)].as_chunks_mut().0.iter_mut().enumerate() {
+                add_three::<S>(columns.as_flattened(), at * LANES, 1).store_array(into);
             }
         }
     }
 
-    /// Its rows, once it has this size. What they hold is unspecified.
+    /// All its values, row by row, and some that mean nothing.
     #[inline(always)]
-    fn reshape(&mut self, rect: Rect, margin: usize) -> impl Iterator<Item = &mut [f32]> {
-        (self.rect, self.margin) = (rect, margin);
-        let (rows, stride) = (rect.height + 2 * margin, self.stride());
-        self.values.resize(self.values.len().max(rows * stride), 0.0);
-        self.values.chunks_exact_mut(stride).take(rows)
-    }
-
-    /// Adds up nine values that lie `reach` apart. From sums over windows that wide, it makes sums over windows three
-    /// times as wide. The margin shrinks by `reach`.
-    #[inline(always)]
-    pub fn widen(&self, reach: usize) -> Plane {
-        let mut wider = Plane::default();
-        wider.set_to_wider(self, reach);
-        wider
-    }
-
-    /// The same in this plane's memory.
-    #[inline(always)]
-    fn set_to_wider(&mut self, sums: &Plane, reach: usize) {
-        /// The last vector overlaps the one before, since a row is too short for a loop over what is left.
-        #[inline(always)]
-        fn add(sums: &mut [f32], [a, b, c]: [&[f32]; 3]) {
-            let Some(last) = sums.len().checked_sub(LANES) else {
-                return sums.iter_mut().enumerate().for_each(|(i, sum)| *sum = a[i] + b[i] + c[i]);
-            };
-            let (a, b, c) = (&a[..sums.len()], &b[..sums.len()], &c[..sums.len()]);
-            for at in (0..sums.len()).step_by(LANES) {
-                let at = at.min(last);
-                let (a, b, c) = (&a[at..][..LANES], &b[at..][..LANES], &c[at..][..LANES]);
-                let mut own = [0.0; LANES];
-                for i in 0..LANES {
-                    own[i] = a[i] + b[i] + c[i];
-                }
-                sums[at..][..LANES].copy_from_slice(&own);
-            }
-        }
-        let (stride, mut columns) = (sums.stride(), vec![0.0; sums.stride()]);
-        for (y, row) in self.reshape(sums.rect, sums.margin - reach).enumerate() {
-            let from = &sums.values[y * stride..];
-            add(&mut columns, [from, &from[reach * stride..], &from[2 * reach * stride..]]);
-            add(row, [&columns, &columns[reach..], &columns[2 * reach..]]);
-        }
+    pub fn values_mut(&mut self) -> &mut [f32] {
+        &mut self.values
     }
 
     #[inline(always)]

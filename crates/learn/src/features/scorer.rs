@@ -102,9 +102,19 @@ fn rounded(unit: &Linear) -> (Vec<i32>, f64) {
 }
 
 /// `[group of rows][column][row]` of a matrix, with 0 for the rows that the last group lacks.
-fn grouped<T: Copy + Default, const N: usize>(rows: usize, columns: usize, entry: impl Fn(usize, usize) -> T) -> Vec<[T; N]> {
-    let column = |first: usize, column| std::array::from_fn(|i| if first + i < rows { entry(first + i, column) } else { T::default() });
-    (0..rows).step_by(N).flat_map(|first| (0..columns).map(move |number| (first, number))).map(|(first, number)| column(first, number)).collect()
+fn grouped<T: Copy + Default, const N: usize>(
+    rows: usize,
+    columns: usize,
+    entry: impl Fn(usize, usize) -> T,
+) -> Vec<[T; N]> {
+    let column = |first: usize, column| {
+        std::array::from_fn(|i| if first + i < rows { entry(first + i, column) } else { T::default() })
+    };
+    (0..rows)
+        .step_by(N)
+        .flat_map(|first| (0..columns).map(move |number| (first, number)))
+        .map(|(first, number)| column(first, number))
+        .collect()
 }
 
 impl Scorer {
@@ -139,7 +149,8 @@ impl Scorer {
         let Rect { height, width, .. } = ground.layers.present.rect();
         // Features that lay a power of two apart would fight for the same lines of the cache.
         let (pitch, depth) = (padded(width) | LANES, self.inputs.max(1));
-        let (mut stream, mut features) = (Stream::new(recipe, &ground.layers, self.isa), vec![0.0; ROWS * depth * pitch]);
+        let (mut stream, mut features) =
+            (Stream::new(recipe, &ground.layers, self.isa), vec![0.0; ROWS * depth * pitch]);
         let mut scores = vec![[0.0; AREA]; width.div_ceil(SIDE) * self.labels];
         for top in (0..height).step_by(SIDE) {
             for first in (top..height.min(top + SIDE)).step_by(ROWS) {
@@ -158,7 +169,13 @@ impl Scorer {
 
     /// Scores [`ROWS`] rows of a row of squares, from the `first` on. A *strip* is `N` rows of one square.
     #[inline(always)]
-    fn score_rows<S: Simd, const N: usize>(&self, features: &[f32], pitch: usize, first: usize, scores: &mut [Square<f32>]) {
+    fn score_rows<S: Simd, const N: usize>(
+        &self,
+        features: &[f32],
+        pitch: usize,
+        first: usize,
+        scores: &mut [Square<f32>],
+    ) {
         let zero = f32x16::splat(S::proof(), 0.0);
         let mut strip = vec![[zero; N]; self.classes.len() / self.biases.len()];
         let mut pairs = vec![[i16x32::splat(S::proof(), 0); N]; self.inputs / 2 + 1];
@@ -186,14 +203,20 @@ impl Scorer {
     }
 
     #[inline(always)]
-    fn sum_units<S: Simd, const N: usize>(&self, pairs: &[[i16x32<S>; N]], steps: [f32x16<S>; N], units: &mut [[f32x16<S>; N]]) {
+    fn sum_units<S: Simd, const N: usize>(
+        &self,
+        pairs: &[[i16x32<S>; N]],
+        steps: [f32x16<S>; N],
+        units: &mut [[f32x16<S>; N]],
+    ) {
         let zero = i32x16::splat(S::proof(), 0);
         for (weights, units) in self.hidden.chunks_exact(pairs.len()).zip(units.as_chunks_mut::<UNITS>().0) {
             let mut sums = [[zero; N]; UNITS];
             for (weights, pair) in weights.iter().zip(pairs) {
                 for unit in 0..UNITS {
                     for i in 0..N {
-                        sums[unit][i] = add_products(sums[unit][i], pair[i], i32x16::splat(S::proof(), weights[unit]).bitcast());
+                        sums[unit][i] =
+                            add_products(sums[unit][i], pair[i], i32x16::splat(S::proof(), weights[unit]).bitcast());
                     }
                 }
             }
@@ -287,4 +310,131 @@ mod x86 {
             _mm512_dpwssds_epi32(sums, left, right)
         }
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::features::{Band, Contrast, VARIANCE_FLOOR};
+
+    const EXTENT: Rect = Rect { top: 0, left: 0, height: 91, width: 103 };
+
+    fn noise(seed: usize) -> f32 {
+        (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23).wrapping_mul(0x2545_f491_4f6c_dd1d) >> 40) as f32
+            / 8e6
+            - 1.0
+    }
+
+    /// Two bands, with holes, a flat corner and some values of a thousand deviations.
+    struct Speckles;
+
+    impl Speckles {
+        fn value(y: i64, x: i64, band: usize) -> Option<f32> {
+            let is_inside = (0..EXTENT.height as i64).contains(&y) && (0..EXTENT.width as i64).contains(&x);
+            let at = (y * 1000 + x) as usize;
+            let value =
+                || if y < 20 && x < 30 { 0.5 } else { noise(2 * at + band) * if at == 85_095 { 1000.0 } else { 2.0 } };
+            (is_inside && !at.is_multiple_of(37)).then(value)
+        }
+    }
+
+    impl Image for Speckles {
+        fn name(&self) -> &str {
+            "speckles"
+        }
+        fn extent(&self) -> Rect {
+            EXTENT
+        }
+        fn bands(&self) -> usize {
+            2
+        }
+        fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+            let places =
+                (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y as i64, x as i64)));
+            pixels.valid = places.clone().map(|(y, x)| Speckles::value(y, x, 0).is_some()).collect();
+            pixels.values =
+                places.flat_map(|(y, x)| [0, 1].map(|band| Speckles::value(y, x, band).unwrap_or(f32::NAN))).collect();
+            Ok(())
+        }
+    }
+
+    /// The inputs of one pixel as the module `features` defines them, in doubles.
+    fn inputs(recipe: &Recipe, y: i64, x: i64) -> Vec<f64> {
+        let component = |y, x, number: usize| {
+            let terms =
+                (0..2).map(|band| Some(f64::from(Speckles::value(y, x, band)? * recipe.components[number][band])));
+            terms.sum::<Option<f64>>()
+        };
+        let mut inputs =
+            Vec::from_iter((0..recipe.components.len()).map(|number| component(y, x, number).unwrap_or(0.0)));
+        for reach in (1..=recipe.windows as u32).map(|level| 3i64.pow(level) / 2) {
+            let moments = |number| {
+                let places = (y - reach..=y + reach).flat_map(|y| (x - reach..=x + reach).map(move |x| (y, x)));
+                let values: Vec<f64> = places.filter_map(|(y, x)| component(y, x, number)).collect();
+                let mean = values.iter().sum::<f64>() / values.len() as f64;
+                let variance =
+                    values.iter().map(|value| (value - mean) * (value - mean)).sum::<f64>() / values.len() as f64;
+                (mean, (variance + f64::from(VARIANCE_FLOOR)).sqrt().sqrt())
+            };
+            let (means, spreads): (Vec<_>, Vec<_>) = (0..recipe.leading).map(moments).unzip();
+            inputs.extend(means.into_iter().chain(spreads));
+        }
+        inputs
+    }
+
+    fn scores(recipe: &Recipe, classes: &[Linear], rect: Rect, isa: Isa) -> Vec<Vec<f32>> {
+        let ground = recipe.read_ground(&Speckles, rect, |_| Ok(Vec::new()), isa).unwrap();
+        let mut scores = vec![Vec::new(); rect.area()];
+        Scorer::new(recipe, classes, isa).each_square(recipe, &ground, |place, planes| {
+            for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {
+                let at = (place.top as usize + y) * rect.width + place.left as usize + x;
+                scores[at] = planes.iter().map(|plane| plane[y * SIDE + x]).collect();
+            }
+        });
+        scores
+    }
+
+    #[test]
+    fn scores_follow_their_definition_with_the_same_bits_in_any_rectangle_and_on_any_instruction_set() {
+        let linear = |seed: usize, count| Linear {
+            bias: noise(seed),
+            weights: (1..=count).map(|i| noise(999 * seed + i)).collect(),
+        };
+        let apply = |unit: &Linear, inputs: &[f64]| crate::matrix::dot(&unit.wide(), &[inputs, &[1.0]].concat());
+        for (components, windows, units, labels) in [(3, 4, 13, 5), (2, 2, 6, 11), (3, 0, 0, 2), (0, 0, 1, 2)] {
+            let mut recipe = Recipe {
+                bands: vec![Band { least: -1e4, most: 1e4, mean: 0.0, deviation: 1.0 }; 2],
+                guide: Vec::new(),
+                components: [[1.0, 0.0], [0.3, -0.8], [0.5, 0.5]][..components]
+                    .iter()
+                    .map(|row| row.to_vec())
+                    .collect(),
+                windows,
+                leading: components.min(2),
+                hidden: Vec::new(),
+                contrast: Contrast::default(),
+            };
+            recipe.hidden = (0..units).map(|unit| linear(unit + 1, recipe.inputs())).collect();
+            let classes: Vec<_> = (0..labels).map(|label| linear(label + 100, recipe.features())).collect();
+            let all = scores(&recipe, &classes, EXTENT, Isa::best());
+            for (y, x) in (0..EXTENT.area())
+                .step_by(53)
+                .chain([85 * EXTENT.width + 95])
+                .map(|at| (at / EXTENT.width, at % EXTENT.width))
+            {
+                let mut features = inputs(&recipe, y as i64, x as i64);
+                let length = (1.0 + crate::matrix::dot(&features, &features)).sqrt();
+                features.extend(Vec::from_iter(recipe.hidden.iter().map(|unit| apply(unit, &features).max(0.0))));
+                for (class, &found) in classes.iter().zip(&all[y * EXTENT.width + x]) {
+                    let exact = apply(class, &features);
+                    assert!((f64::from(found) - exact).abs() < 1e-3 * length, "{found} for {exact} at {y}, {x}");
+                }
+            }
+            let part = Rect { top: 50, left: 61, height: 37, width: 42 };
+            let within = (0..part.area()).map(|at| &all[(50 + at / part.width) * EXTENT.width + 61 + at % part.width]);
+            for isa in Isa::available() {
+                assert!(scores(&recipe, &classes, part, isa).iter().eq(within.clone()), "{isa:?} differs");
+            }
+        }
+    }
 }

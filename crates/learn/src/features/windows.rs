@@ -10,6 +10,7 @@ use seamline_model::math::Floats;
 use seamline_model::simd::Simd;
 use seamline_model::{Isa, vectorised};
 
+use super::plane::{add_three, load};
 use super::{Layers, Plane, Recipe, VARIANCE_FLOOR};
 use crate::matrix::{LANES, padded};
 
@@ -51,11 +52,6 @@ pub(super) fn rounded(component: f32) -> f32 {
     (f64::from(component.greater(-COMPONENT_MAX).lesser(COMPONENT_MAX)) + STEP_IN_LAST_BIT - STEP_IN_LAST_BIT) as f32
 }
 
-#[inline(always)]
-fn load<S: Simd>(values: &[f32], at: usize) -> f32x16<S> {
-    f32x16::from_slice(S::proof(), &values[at..][..LANES])
-}
-
 /// The fourth root of positive, normal numbers, within 0.002%. Two square roots would take five times as long, and the
 /// processors' own estimates differ.
 #[inline(always)]
@@ -65,7 +61,7 @@ fn fourth_root<S: Simd>(x: f32x16<S>) -> f32x16<S> {
     let y: f32x16<S> = (u32x16::splat(S::proof(), 0x4f50_0000) - (x.bitcast::<u32x16<S>>() >> 2)).bitcast();
     let rough = (x * y) * (y * y);
     let z = rough * y;
-    rough * (((z * -1.120_149_4 + 3.894_675_7) * z - 5.189_744_5) * z + 3.414_905)
+    rough * z.mul_add_precise(-1.120_149_4, 3.894_675_7).mul_add_precise(z, -5.189_744_5).mul_add_precise(z, 3.414_905)
 }
 
 impl Window {
@@ -78,7 +74,9 @@ impl Window {
     fn begin<S: Simd>(&mut self, number: usize, plane: &Plane) {
         let reach = self.reach();
         for y in -reach..reach {
-            for (Columns([sums, squares]), row) in self.columns[number].iter_mut().zip(plane.at(y, -reach).as_chunks::<LANES>().0) {
+            for (Columns([sums, squares]), row) in
+                self.columns[number].iter_mut().zip(plane.at(y, -reach).as_chunks::<LANES>().0)
+            {
                 for i in 0..LANES {
                     sums[i] += f64::from(row[i]);
                     squares[i] += f64::from(row[i]) * f64::from(row[i]);
@@ -93,7 +91,9 @@ impl Window {
         let reach = self.reach();
         let [lowest, highest] = [y + reach, y - reach].map(|y| plane.at(y, -reach).as_chunks::<LANES>().0);
         let found = sums.as_chunks_mut::<LANES>().0.iter_mut().zip(squares.as_chunks_mut::<LANES>().0);
-        for ((Columns(kept), (lowest, highest)), found) in self.columns[number].iter_mut().zip(lowest.iter().zip(highest)).zip(found) {
+        for ((Columns(kept), (lowest, highest)), found) in
+            self.columns[number].iter_mut().zip(lowest.iter().zip(highest)).zip(found)
+        {
             let (new, old) = (load::<S>(lowest, 0).widen(), load::<S>(highest, 0).widen());
             let mut halves = [[new.0; 2]; 2];
             for (half, (new, old)) in [(new.0, old.0), (new.1, old.1)].into_iter().enumerate() {
@@ -120,12 +120,6 @@ impl Window {
         }
         apart
     }
-}
-
-#[inline(always)]
-fn add_three<S: Simd>(row: &[f32], at: usize, apart: usize) -> f32x16<S> {
-    let row = &row[at..][..2 * apart + LANES];
-    load::<S>(row, 0) + load(row, apart) + load(row, 2 * apart)
 }
 
 impl<'a> Stream<'a> {

@@ -85,7 +85,7 @@ fn points(sample: &Sample<'_>, projection: &Projection, holds_scores: bool) -> R
     let windows: Vec<_> = sample.windows(COLOURS).collect();
     for windows in windows.chunk_by(|a, b| a.index == b.index) {
         let scene: Arc<dyn Image> = sample.scenes[windows[0].index].clone();
-        let textures = Textures::new(looked_at(&scene, holds_scores), projection);
+        let textures = Textures::new(looked_at(&scene, holds_scores), projection, Isa::best());
         for window in windows {
             let (rect, cells, bands) = (window.rect, cells_of(window.rect, CELL), textures.image().bands());
             let cell_of = |at: usize| at / rect.width / CELL * cells.width + at % rect.width / CELL;

@@ -96,7 +96,7 @@ impl Gate {
     }
 
     pub(crate) fn over(&self, image: &Arc<dyn Image>, isa: Isa) -> Trust {
-        let textures = Textures::new(looked_at(image, self.has_fallback()), &self.projection);
+        let textures = Textures::new(looked_at(image, self.has_fallback()), &self.projection, isa);
         let bands = &self.projection.bands;
         let from_black = self.colours.novelty(&textures.project(&vec![0.0; bands.len()]), isa) * self.colours.unit();
         let is_black_a_gap = from_black > SAME_COLOUR || bands.iter().any(|it| !(it.least..=it.most).contains(&0.0));

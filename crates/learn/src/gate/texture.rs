@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_model::math::Floats;
+use seamline_model::planes::{AREA, NO_PIXELS, SIDE, holes_of, square};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect, vectorised};
 use serde::{Deserialize, Serialize};
 
 use crate::features::{Band, spread};
@@ -18,7 +20,7 @@ pub struct Correction {
     pub offset: f32,
 }
 
-pub const CELL: usize = 16;
+pub const CELL: usize = SIDE;
 pub const COMPONENTS: usize = 4;
 /// How many cells each window reaches from its middle one.
 pub const REACHES: [usize; 2] = [2, 7];
@@ -43,6 +45,7 @@ pub struct Textures {
     /// For each band, what its clipped value, less its mean, adds to each component.
     mixing: Vec<(Band, [f32; COMPONENTS])>,
     components: usize,
+    isa: Isa,
     /// The squares that were summed last, since each is needed by all those around it.
     kept: Mutex<VecDeque<(Rect, Arc<Vec<Sums>>)>>,
 }
@@ -62,11 +65,11 @@ impl Projection {
 }
 
 impl Textures {
-    pub fn new(image: Arc<dyn Image>, projection: &Projection) -> Textures {
+    pub fn new(image: Arc<dyn Image>, projection: &Projection, isa: Isa) -> Textures {
         let share = |component: usize, band: usize| projection.components.get(component).map_or(0.0, |row| row[band]);
         let column = |(at, &band): (usize, &Band)| (band, std::array::from_fn(|it| share(it, at) / band.deviation));
         let mixing = projection.bands.iter().enumerate().map(column).collect();
-        Textures { image, mixing, components: projection.components.len(), kept: Mutex::default() }
+        Textures { image, mixing, components: projection.components.len(), isa, kept: Mutex::default() }
     }
 
     /// The most memory that reading those of an image with so many bands takes.
@@ -156,17 +159,14 @@ impl Textures {
         if let Some((_, sums)) = self.kept.lock().unwrap().iter().rfind(|(kept, _)| *kept == square) {
             return Ok(sums.clone());
         }
-        let (bands, cells) = (self.image.bands(), cells_of(square, CELL));
+        let cells = cells_of(square, CELL);
         let (mut sums, mut pixels) = (vec![Sums::default(); cells.area()], Pixels::default());
         for (top, sums) in (square.top..).step_by(CELL).zip(sums.chunks_exact_mut(cells.width)) {
-            self.image.read(Rect { top, height: CELL.min((square.bottom() - top) as usize), ..square }, &mut pixels)?;
-            for (values, valid) in
-                pixels.values.chunks_exact(square.width * bands).zip(pixels.valid.chunks_exact(square.width))
-            {
-                for ((values, valid), sums) in values.chunks(CELL * bands).zip(valid.chunks(CELL)).zip(&mut *sums) {
-                    self.add_row(values.chunks_exact(bands).zip(valid), sums);
-                }
-            }
+            let row = Rect { top, height: CELL.min((square.bottom() - top) as usize), ..square };
+            self.image.read_bands(row, &mut pixels)?;
+            vectorised!(self.isa, _S => for (left, sums) in (0..row.width).step_by(CELL).zip(sums) {
+                *sums = self.of_cell(&pixels, row, left);
+            });
         }
         let (sums, mut kept) = (Arc::new(sums), self.kept.lock().unwrap());
         if kept.len() == SQUARES_KEPT {
@@ -176,23 +176,50 @@ impl Textures {
         Ok(sums)
     }
 
-    /// A pixel that is 0 in all bands is taken for the collar of a scene, which is no ground.
-    fn add_row<'a>(
-        &self,
-        pixels: impl Iterator<Item = (&'a [f32], &'a bool)>,
-        [counts, sums, squares, steps]: &mut Sums,
-    ) {
-        let mut previous = None;
-        for (pixel, _) in pixels.filter(|(pixel, valid)| **valid && pixel.iter().any(|&value| value != 0.0)) {
-            let own = self.project(pixel);
-            let before = previous.replace(own).unwrap_or(own);
-            for at in 0..COMPONENTS {
-                counts[at] += 1.0;
-                sums[at] += own[at];
-                squares[at] += own[at] * own[at];
-                steps[at] += (own[at] - before[at]) * (own[at] - before[at]);
+    /// The sums of the cell that begins so far into a row of cells. A pixel that is 0 in all bands is taken for the collar of
+    /// a scene, which is no ground.
+    #[inline(always)]
+    fn of_cell(&self, pixels: &Pixels, row: Rect, left: usize) -> Sums {
+        let size = (row.height, CELL.min(row.width - left));
+        let (mut components, mut is_lit) = ([[0.0; AREA]; COMPONENTS], [0; AREA]);
+        for (number, values) in pixels.values.chunks_exact(row.area()).enumerate() {
+            let mut values = square(&values[left..], row.width, size);
+            is_lit.iter_mut().zip(&values).for_each(|(is_lit, &value)| *is_lit |= u32::from(value != 0.0));
+            let Some((band, shares)) = self.mixing.get(number) else { continue };
+            values.iter_mut().for_each(|value| *value = value.greater(band.least).lesser(band.most) - band.mean);
+            for (component, share) in components.iter_mut().zip(shares) {
+                component.iter_mut().zip(&values).for_each(|(sum, centred)| *sum += centred * share);
             }
         }
+        let holes = holes_of(&pixels.valid[left..], row.width, size);
+        if size != (CELL, CELL) || holes != NO_PIXELS {
+            let has_data = |i: usize| i / CELL < size.0 && i % CELL < size.1 && holes[i / CELL] >> (i % CELL) & 1 == 0;
+            (0..AREA).for_each(|i| is_lit[i] &= u32::from(has_data(i)));
+        }
+        let count: u32 = is_lit.iter().sum();
+        let mut sums = [[count as f32; COMPONENTS]; 4];
+        for (at, own) in components.iter_mut().enumerate() {
+            // Each pixel of the ground steps from the last one before it in its row.
+            let mut before = *own;
+            before[1..].copy_from_slice(&own[..AREA - 1]);
+            (0..AREA).step_by(CELL).for_each(|first| before[first] = own[first]);
+            let mut last = None;
+            for i in (0..AREA).take(if count < AREA as u32 { AREA } else { 0 }) {
+                last = last.filter(|_| i % CELL > 0);
+                (before[i], own[i]) =
+                    if is_lit[i] > 0 { (last.replace(own[i]).unwrap_or(own[i]), own[i]) } else { (0.0, 0.0) };
+            }
+            let mut columns = [[0.0; CELL]; 3];
+            for (own, before) in own.as_chunks::<CELL>().0.iter().zip(before.as_chunks::<CELL>().0) {
+                for x in 0..CELL {
+                    columns[0][x] += own[x];
+                    columns[1][x] += own[x] * own[x];
+                    columns[2][x] += (own[x] - before[x]) * (own[x] - before[x]);
+                }
+            }
+            sums[1..].iter_mut().zip(columns).for_each(|(sums, columns)| sums[at] = columns.iter().sum());
+        }
+        sums
     }
 }
 

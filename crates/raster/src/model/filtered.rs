@@ -42,7 +42,8 @@ impl FilteredGrid {
 
     fn make(&self, rect: Rect) -> Result<Scores, InputError> {
         let stored = self.has_plain_bytes.then(|| self.grid.scores.read(self.scores.around(rect))).transpose()?;
-        let bytes = stored.as_ref().and_then(|it| if let Values::Bytes(sheet, ..) = &it.values { Some(sheet) } else { None });
+        let bytes =
+            stored.as_ref().and_then(|it| if let Values::Bytes(sheet, ..) = &it.values { Some(sheet) } else { None });
         let block = self.scores.make(rect, bytes)?;
         let values = match self.byte_logits() {
             Some(table) => {
@@ -140,7 +141,8 @@ impl Grid for FilteredGrid {
     }
 
     fn plane_bytes(&self) -> u64 {
-        let of_kind = if self.byte_logits().is_some() { Planes::pixel_bytes_max::<u8> } else { Planes::pixel_bytes_max::<f32> };
+        let of_kind =
+            if self.byte_logits().is_some() { Planes::pixel_bytes_max::<u8> } else { Planes::pixel_bytes_max::<f32> };
         of_kind(self.shape().labels)
     }
 }

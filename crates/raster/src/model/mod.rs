@@ -288,8 +288,9 @@ impl Scored {
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
         let stored = Arc::new(self.raster.opened_as_scores(self.kind == ScoreKind::Logits)?);
         let is_plain = |values: [f32; 256]| values.into_iter().eq((0..=u8::MAX).map(f32::from));
-        let has_plain_bytes =
-            self.kind == ScoreKind::Probabilities && shape.labels > FEW_LABELS && stored.byte_values().is_some_and(is_plain);
+        let has_plain_bytes = self.kind == ScoreKind::Probabilities
+            && shape.labels > FEW_LABELS
+            && stored.byte_values().is_some_and(is_plain);
         let scores = filter.open(Network::new(stored, self.kind, is_whole), guide);
         Ok(Arc::new(FilteredGrid::new(plain, scores, has_plain_bytes, self.scale.steps().ok_or_else(no_export)?, isa)))
     }

@@ -378,7 +378,8 @@ mod tests {
             if apart <= 30.0 { (-apart).exp() } else { 0.0 }
         };
         let rows = (0..RECT.height).map(|y| Vec::from_iter(y * RECT.width..(y + 1) * RECT.width));
-        let lines: Vec<_> = rows.chain((0..RECT.width).map(|x| (x..RECT.area()).step_by(RECT.width).collect())).collect();
+        let lines: Vec<_> =
+            rows.chain((0..RECT.width).map(|x| (x..RECT.area()).step_by(RECT.width).collect())).collect();
         let smooth = |plane: &Vec<f32>| {
             let mut u: Vec<f64> = plane.iter().map(|&value| value.into()).collect();
             for (stiffness, line) in STIFFNESSES.iter().flat_map(|&it| lines.iter().map(move |line| (it, line))) {
@@ -418,10 +419,12 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_same_bits_and_they_follow_the_formula() {
         let noise = |i: usize| (i * i * 7919 % 1009) as f32 / 1009.0;
-        let has = |label: usize, i: usize| [true, i % RECT.width < 20, i / RECT.width > 40 && i % RECT.width > 50][label];
+        let has =
+            |label: usize, i: usize| [true, i % RECT.width < 20, i / RECT.width > 40 && i % RECT.width > 50][label];
         let plane = |label| (0..RECT.area()).map(move |i| if has(label, i) { 0.05 * noise(i + label) } else { 0.0 });
         let values: Vec<Vec<f32>> = (0..LABELS).map(|label| plane(label).collect()).collect();
-        let shown = |i: usize| if i % 97 == 0 { f32::NAN } else { 3.0 * noise(3 * i) + 20.0 * f32::from(i % RECT.width > 70) };
+        let shown =
+            |i: usize| if i % 97 == 0 { f32::NAN } else { 3.0 * noise(3 * i) + 20.0 * f32::from(i % RECT.width > 70) };
         let guide: Vec<f32> = (0..RECT.area()).map(shown).collect();
         let exact = plainly(&values, &guide).concat();
         for negligible in [0.0, 2e-4] {

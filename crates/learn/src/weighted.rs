@@ -294,6 +294,7 @@ fn blend(
         for i in 0..AREA {
             let corrected = if is_learned { its_best[i] + gain * (scores[i] - our_best[i]) } else { given[i] };
             let blended = finite(given[i] + f32::from(trust[i]) / 255.0 * (corrected - given[i]));
+            let blended = if trust[i] > 0 { blended } else { given[i] };
             scores[i] = if valid[i] { blended } else { scores[i] };
         }
     }
@@ -372,7 +373,15 @@ impl Weighted {
     ) {
         let is_learned: Vec<bool> = self.weights.classes.iter().map(|class| !class.is_absent()).collect();
         let mut network = Vec::new();
-        self.scorer.each_square(&self.weights.recipe, ground, |place, scores| {
+        // The weights have no say in a hole, nor where the network has it all.
+        let is_wanted = |place: Rect| {
+            (place.top..place.bottom()).map(|y| (part.top + y, part.left + place.left)).any(|(y, x)| {
+                let is_trusted = |i: usize| self.gain.is_none() || shares.trust[index(shares.rect, y, x) + i] > 0;
+                let mut valid = ground.valid[index(part, y, x)..][..place.width].iter().enumerate();
+                valid.any(|(i, &is_valid)| if is_valid { is_trusted(i) } else { !self.has_holes })
+            })
+        };
+        self.scorer.each_square((&self.weights.recipe, ground), is_wanted, |place, scores| {
             let (size, y, x) = ((place.height, place.width), part.top + place.top, part.left + place.left);
             let holes = &holes_of(&ground.valid[index(part, y, x)..], part.width, size);
             if let Some(gain) = self.gain {

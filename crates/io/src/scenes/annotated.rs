@@ -77,6 +77,10 @@ impl Image for Annotated {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.features.read(rect, pixels)
     }
+
+    fn read_bands(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        self.features.read_bands(rect, pixels)
+    }
 }
 
 impl Scene for Annotated {

@@ -8,7 +8,7 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
-use seamline_model::planes::{AREA, Plane as Square, SIDE};
+use seamline_model::planes::{AREA, Plane as Square, SIDE, blocks_of};
 use seamline_model::simd::Simd;
 use seamline_model::{Image, InputError, Isa, Level, Pixels, Rect, vectorised};
 
@@ -144,25 +144,36 @@ impl Scorer {
         (size_of::<f32>() * (sums + strips + (ROWS * recipe.inputs() + SIDE * labels) * (padded(width) + LANES))) as u64
     }
 
-    /// Gives `take` the finite scores of each square, row by row, with its place in the ground.
-    pub fn each_square(&self, recipe: &Recipe, ground: &Ground, mut take: impl FnMut(Rect, &mut [Square<f32>])) {
+    /// Gives `take` the finite scores of each square, row by row, with its place in the ground. Those of a square that
+    /// is not wanted are 0.
+    pub fn each_square(
+        &self,
+        (recipe, ground): (&Recipe, &Ground),
+        is_wanted: impl Fn(Rect) -> bool,
+        mut take: impl FnMut(Rect, &mut [Square<f32>]),
+    ) {
         let Rect { height, width, .. } = ground.layers.present.rect();
         // Features that lay a power of two apart would fight for the same lines of the cache.
         let (pitch, depth) = (padded(width) | LANES, self.inputs.max(1));
         let (mut stream, mut features) =
             (Stream::new(recipe, &ground.layers, self.isa), vec![0.0; ROWS * depth * pitch]);
         let mut scores = vec![[0.0; AREA]; width.div_ceil(SIDE) * self.labels];
-        for top in (0..height).step_by(SIDE) {
-            for first in (top..height.min(top + SIDE)).step_by(ROWS) {
-                stream.fill(&mut features[..ROWS.min(height - first) * depth * pitch], depth, pitch);
+        let places: Vec<_> = blocks_of(height, width).map(|place| (place, is_wanted(place))).collect();
+        for (number, row) in places.chunks(width.div_ceil(SIDE)).enumerate() {
+            let wanted: Vec<_> = row.iter().map(|&(_, is_wanted)| is_wanted).collect();
+            let needs_features = places[number * row.len()..].iter().any(|&(_, is_wanted)| is_wanted);
+            for first in (0..row[0].0.height).step_by(ROWS).filter(|_| needs_features) {
+                stream.fill(&mut features[..ROWS.min(row[0].0.height - first) * depth * pitch], depth, pitch);
                 vectorised!(self.isa, S => match S::LEVEL {
-                    Level::Avx512 => self.score_rows::<S, ROWS>(&features, pitch, first - top, &mut scores),
-                    _ => self.score_rows::<S, 1>(&features, pitch, first - top, &mut scores),
+                    Level::Avx512 => self.score_rows::<S, ROWS>((&features, pitch), first, &wanted, &mut scores),
+                    _ => self.score_rows::<S, 1>((&features, pitch), first, &wanted, &mut scores),
                 });
             }
-            for (left, scores) in (0..).step_by(SIDE).zip(scores.chunks_exact_mut(self.labels)) {
-                let (height, width) = (SIDE.min(height - top), SIDE.min(width - left));
-                take(Rect { top: top as u64, left: left as u64, height, width }, scores);
+            for (&(place, is_wanted), scores) in row.iter().zip(scores.chunks_exact_mut(self.labels)) {
+                if !is_wanted {
+                    scores.fill([0.0; AREA]);
+                }
+                take(place, scores);
             }
         }
     }
@@ -171,15 +182,15 @@ impl Scorer {
     #[inline(always)]
     fn score_rows<S: Simd, const N: usize>(
         &self,
-        features: &[f32],
-        pitch: usize,
+        (features, pitch): (&[f32], usize),
         first: usize,
+        wanted: &[bool],
         scores: &mut [Square<f32>],
     ) {
         let zero = f32x16::splat(S::proof(), 0.0);
         let mut strip = vec![[zero; N]; self.classes.len() / self.biases.len()];
         let mut pairs = vec![[i16x32::splat(S::proof(), 0); N]; self.inputs / 2 + 1];
-        for (column, scores) in scores.chunks_exact_mut(self.labels).enumerate() {
+        for (column, scores) in scores.chunks_exact_mut(self.labels).enumerate().filter(|(column, _)| wanted[*column]) {
             for (top, rows) in (first..).step_by(N).zip(features.chunks_exact(features.len() / ROWS * N)) {
                 let (inputs, units) = strip.split_at_mut(self.inputs);
                 for (i, row) in rows.chunks_exact(rows.len() / N).enumerate().take(N) {
@@ -385,12 +396,16 @@ mod tests {
     fn scores(recipe: &Recipe, classes: &[Linear], rect: Rect, isa: Isa) -> Vec<Vec<f32>> {
         let ground = recipe.read_ground(&Speckles, rect, |_| Ok(Vec::new()), isa).unwrap();
         let mut scores = vec![Vec::new(); rect.area()];
-        Scorer::new(recipe, classes, isa).each_square(recipe, &ground, |place, planes| {
-            for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {
-                let at = (place.top as usize + y) * rect.width + place.left as usize + x;
-                scores[at] = planes.iter().map(|plane| plane[y * SIDE + x]).collect();
-            }
-        });
+        Scorer::new(recipe, classes, isa).each_square(
+            (recipe, &ground),
+            |_| true,
+            |place, planes| {
+                for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {
+                    let at = (place.top as usize + y) * rect.width + place.left as usize + x;
+                    scores[at] = planes.iter().map(|plane| plane[y * SIDE + x]).collect();
+                }
+            },
+        );
         scores
     }
 

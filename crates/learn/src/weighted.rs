@@ -18,6 +18,7 @@ use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP
 use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, Tiling};
 use serde::{Deserialize, Serialize};
 
+use crate::classes::Linear;
 use crate::config::FEW_LABELS;
 use crate::features::{Ground, Scorer};
 use crate::gate::{Gate, Trust};
@@ -403,10 +404,14 @@ impl Weighted {
     }
 
     fn build(&self, ground: &Ground, shares: &Shares, part: Rect, builder: &mut Builder<f32>) {
+        // Without a network, a class that was never annotated is ruled out, and needs no plane.
+        let classes = &self.weights.classes;
+        let keeps_all = self.gain.is_some() || classes.iter().all(Linear::is_absent);
+        let labels = Vec::from_iter((0..classes.len()).filter(|&label| keeps_all || !classes[label].is_absent()));
         self.each_square(ground, shares, part, |_, scores, holes| {
             vectorised!(self.isa, _S => {
-                for (label, plane) in scores.iter().enumerate() {
-                    builder.add(label as Label, plane);
+                for &label in &labels {
+                    builder.add(label as Label, &scores[label]);
                 }
                 builder.end_block(holes);
             });

@@ -12,7 +12,8 @@
 use std::sync::Arc;
 
 use seamline_model::planes::{
-    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise, square,
+    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Sheet, Value, Values, blocks_of, flags_of, holes_of, raise,
+    square,
 };
 use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP, power_of_two, vectorised};
 use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, Tiling};
@@ -403,11 +404,13 @@ impl Weighted {
         });
     }
 
-    fn build(&self, ground: &Ground, shares: &Shares, part: Rect, builder: &mut Builder<f32>) {
+    fn sheet(&self, ground: &Ground, shares: &Shares, part: Rect) -> Sheet<f32> {
         // Without a network, a class that was never annotated is ruled out, and needs no plane.
         let classes = &self.weights.classes;
         let keeps_all = self.gain.is_some() || classes.iter().all(Linear::is_absent);
         let labels = Vec::from_iter((0..classes.len()).filter(|&label| keeps_all || !classes[label].is_absent()));
+        let mut builder =
+            Builder::new(part.height, part.width, blocks_of(part.height, part.width).count() * labels.len());
         self.each_square(ground, shares, part, |_, scores, holes| {
             vectorised!(self.isa, _S => {
                 for &label in &labels {
@@ -416,19 +419,18 @@ impl Weighted {
                 builder.end_block(holes);
             });
         });
+        builder.finish()
     }
 
     /// The planes of a rectangle that is no larger than a block.
     fn make(&self, part: Rect) -> Result<Planes, InputError> {
         let (ground, shares) = (self.ground(part)?, self.shares(part)?);
         let labels = self.shape().labels;
-        let count = blocks_of(part.height, part.width).count() * labels;
         let values = if let WeightScale::Fine(steps) = self.scale {
-            let mut builder = Builder::new(part.height, part.width, count);
-            self.build(&ground, &shares, part, &mut builder);
-            Values::Floats(builder.finish(), steps)
+            Values::Floats(self.sheet(&ground, &shares, part), steps)
         } else {
-            let mut builder = Builder::new(part.height, part.width, count);
+            let mut builder =
+                Builder::new(part.height, part.width, blocks_of(part.height, part.width).count() * labels);
             self.each_square(&ground, &shares, part, |_, scores, holes| {
                 round_coarsely(scores, self.steps as f32, holes, &mut builder);
             });

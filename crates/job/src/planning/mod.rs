@@ -88,7 +88,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
         // Before the release of this mark, merging heeded neither `never_beside` nor the classes that are ruled out.
         || (!index.fills_holes && index.map.merging_reach() > 0)
         || about.fraction_bits != index.fraction_bits
-        || (!index.keeps_masks && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
+        // The release of this mark has also rounded the scores of weights and of the filter anew.
+        || (!index.hashes_terms && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
         || (!index.hashes_logits && matches!(first_scores(&*grid)?.values, Values::Bytes(..)))
         || (!index.hashes_terms && has_other_hashes(&*grid, &about.map.legend)?);
     if !is_as_written? {

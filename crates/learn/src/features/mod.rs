@@ -7,7 +7,7 @@
 //! 2. for each window of 3, 9, 27, ... pixels across, the mean of each leading component, and then its spread;
 //! 3. perhaps some *hidden units*, each `max(0, a linear function of the above)`.
 //!
-//! Every sum has a fixed order around its own pixel, so no value depends on the rectangle asked for.
+//! Every sum is exact or has a fixed order around its own pixel, so no value depends on the rectangle asked for.
 
 mod contrast;
 mod fit;

@@ -72,3 +72,55 @@ impl Grid for Blocks {
         self.touching(rect).filter(is_missing).for_each(|block| self.grid.expect(block));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use seamline_model::{DenseGrid, Shape};
+
+    use super::*;
+
+    /// It counts the pixels that it makes, and cannot make its last.
+    struct Counted {
+        grid: DenseGrid,
+        pixels: AtomicUsize,
+    }
+
+    impl Grid for Counted {
+        delegate!(name, shape, penalty, strength_max, can_change);
+
+        fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+            if (rect.bottom(), rect.right()) == (70, 90) {
+                return Err(InputError::Invalid("the last pixel is no probability".into()));
+            }
+            self.pixels.fetch_add(rect.area(), Relaxed);
+            self.grid.planes(rect, planes)
+        }
+    }
+
+    #[test]
+    fn a_block_is_made_once_for_all_who_share_it_and_a_fault_concerns_only_those_who_read_it() {
+        let numbers = |count: u32| (0..count).map(|i| i.wrapping_mul(2_654_435_761) >> 20);
+        let grid = DenseGrid {
+            shape: Shape { height: 70, width: 90, labels: 3 },
+            scores: numbers(70 * 90 * 3).map(|score| score as i16).collect(),
+            right: numbers(70 * 89).collect(),
+            down: numbers(69 * 90).collect(),
+            penalty: None,
+        };
+        let (counted, owner) = (Arc::new(Counted { grid, pixels: AtomicUsize::new(0) }), Arc::new(Owner::new()));
+        // Other tests share the cache, and may have left it no room.
+        let _room = crate::cache::Reader::new(1 << 30);
+        let read = |grid: &dyn Grid, rect| Planes::of(grid, rect, Default::default()).map(|planes| planes.hash());
+        let open = || in_blocks(counted.clone(), 32, owner.clone());
+        for (top, left, height, width) in [(0, 0, 32, 32), (5, 17, 50, 41), (31, 0, 2, 64), (63, 63, 1, 1)] {
+            let rect = Rect { top, left, height, width };
+            assert_eq!(read(&*open(), rect), read(&counted.grid, rect));
+        }
+        assert_eq!(counted.pixels.load(Relaxed), 64 * 64);
+        let near_the_fault = Rect { top: 60, left: 60, height: 9, width: 30 };
+        assert_eq!(read(&*open(), near_the_fault), read(&counted.grid, near_the_fault));
+        assert!(read(&*open(), Rect { height: 10, ..near_the_fault }).is_err());
+    }
+}

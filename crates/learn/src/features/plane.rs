@@ -38,7 +38,8 @@ impl Plane {
     }
 
     /// The values from one row to the next.
-    fn stride(&self) -> usize {
+    #[inline(always)]
+    pub fn stride(&self) -> usize {
         self.rect.width + 2 * self.margin
     }
 

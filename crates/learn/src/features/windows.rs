@@ -7,7 +7,7 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, f64x8, u32x16};
 use seamline_model::math::Floats;
-use seamline_model::simd::Simd;
+use seamline_model::simd::{Simd, prefetch};
 use seamline_model::{Isa, vectorised};
 
 use super::plane::{add_three, load};
@@ -94,6 +94,7 @@ impl Window {
         for ((Columns(kept), (lowest, highest)), found) in
             self.columns[number].iter_mut().zip(lowest.iter().zip(highest)).zip(found)
         {
+            prefetch(lowest.as_ptr().wrapping_add(ROWS * plane.stride()));
             let (new, old) = (load::<S>(lowest, 0).widen(), load::<S>(highest, 0).widen());
             let mut halves = [[new.0; 2]; 2];
             for (half, (new, old)) in [(new.0, old.0), (new.1, old.1)].into_iter().enumerate() {

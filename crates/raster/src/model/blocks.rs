@@ -60,10 +60,6 @@ impl Grid for Blocks {
         }
         let sources: Vec<_> = blocks.iter().map(|(block, made)| (*block, &**made)).collect();
         planes.gather(rect, &sources).expect("all blocks are of one kind");
-        // A sliver must not keep whole blocks in memory that nobody counts.
-        if 2 * rect.area() < blocks.iter().map(|(block, _)| block.area()).sum() {
-            planes.scores.unshare();
-        }
         Ok(())
     }
 

@@ -67,8 +67,8 @@ impl Plane {
         let mut columns = vec![[0.0; LANES]; (stride + 2).div_ceil(LANES) + 1];
         for y in -margin..self.rect.height as i64 + margin {
             let [a, b, c] = [y - 1, y, y + 1].map(|y| other.at(y, -margin - 1));
-            for at in 0..(stride + 2).div_ceil(LANES) {
-                (load::<S>(a, at * LANES) + load(b, at * LANES) + load(c, at * LANES)).store_array(&mut columns[at]);
+            for (at, into) in columns[..(stride + 2).div_ceil(LANES)].iter_mut().enumerate() {
+                (load::<S>(a, at * LANES) + load(b, at * LANES) + load(c, at * LANES)).store_array(into);
             }
             // The last vector spills into the next row, which comes later.
             for (at, into) in self.at_mut(y, -margin)[..padded(stride)].as_chunks_mut().0.iter_mut().enumerate() {

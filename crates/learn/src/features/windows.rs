@@ -71,7 +71,7 @@ impl Window {
 
     /// Adds the rows of a plane that the first window has above its lowest.
     #[inline(always)]
-    fn begin<S: Simd>(&mut self, number: usize, plane: &Plane) {
+    fn begin(&mut self, number: usize, plane: &Plane) {
         let reach = self.reach();
         for y in -reach..reach {
             for (Columns([sums, squares]), row) in
@@ -131,8 +131,8 @@ impl<'a> Stream<'a> {
         let window = |level: u32| {
             let columns = vec![Columns::default(); (width + 3usize.pow(level) - 1).div_ceil(LANES)];
             let mut window = Window { level, columns: vec![columns; 1 + recipe.leading] };
-            vectorised!(isa, S => for (number, plane) in planes().enumerate() {
-                window.begin::<S>(number, plane);
+            vectorised!(isa, _S => for (number, plane) in planes().enumerate() {
+                window.begin(number, plane);
             });
             window
         };

@@ -34,7 +34,9 @@ CLASSES = ["building", "land", "road", "vegetation", "water"]
 
 def nightly(it: Recipe) -> Input:
     labels, scenes, _ = annotated.dubai_network()
-    lesson = annotated.write([(np.float32(stack[..., :labels] / 8), *rest) for stack, *rest in scenes], it.folder / "scenes")
+    lesson = annotated.write(
+        [(np.float32(stack[..., :labels] / 8), *rest) for stack, *rest in scenes], it.folder / "scenes"
+    )
     weights = it.folder / "weights.json"
     learn = [it.teacher, "learn", lesson, "--scores=logits", "--max-rounds=40", "--threads=4", "-o", weights]
     subprocess.run(learn, check=True, capture_output=True)
@@ -61,7 +63,12 @@ JOBS: dict[str, tuple[Callable[[Recipe], Input], int, Callable[[Input, Path], In
     "whole": (nightly, 4096, partial(whole, ROADS), 0.12),
     "apart": (nightly, 4096, partial(whole, ROADS | {"building": {"never_beside": ["water"]}}), 0.04),
     "learned-180": (real_jobs.learned_on_the_mosaic, 2048, lambda given, _: given, 0.5),
-    "filter-180": (partial(real_jobs.watershed, 180), 3072, lambda given, _: given._replace(arguments=[*given.arguments, "--filter"]), 3),
+    "filter-180": (
+        partial(real_jobs.watershed, 180),
+        3072,
+        lambda given, _: given._replace(arguments=[*given.arguments, "--filter"]),
+        3,
+    ),
 }
 
 
@@ -91,10 +98,14 @@ def main() -> bool:
             for name, own in ratios.items():
                 make, side, amend, _ = JOBS[name]
                 folder = f"{'nightly' if make is nightly else name}-{a.side or side}-{seed}"
-                given = prepare(make, Recipe(Path(a.inputs or scratch, folder).resolve(), seed, a.side or side, a.against))
+                given = prepare(
+                    make, Recipe(Path(a.inputs or scratch, folder).resolve(), seed, a.side or side, a.against)
+                )
                 with bench.scratch() as ours, bench.scratch() as theirs:
                     other = (jobs.binary(), given) if name == "filter-180" else (a.against, amend(given, Path(theirs)))
-                    runs = [real_jobs.label(*job, a.threads) for job in ((jobs.binary(), amend(given, Path(ours))), other)]
+                    runs = [
+                        real_jobs.label(*job, a.threads) for job in ((jobs.binary(), amend(given, Path(ours))), other)
+                    ]
                 bench.row(seed, name, *(cell for run in runs for cell in real_jobs.cells([run])[:3]))
                 own.append(runs[0].nanoseconds / runs[1].nanoseconds)
     print()

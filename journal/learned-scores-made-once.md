@@ -19,7 +19,20 @@
 
 **The instruction.** LLVM splits `vpdpwssd` into a product and a sum, and the prototype needed assembly to stop that. It does not split the saturating `vpdpwssds`, which gives the same bits since no sum saturates. So the crate stays free of `unsafe`.
 
-FIGURES
+## Figures
+On Dubai's eight test scenes, with the same weights, the mean IoU is 0.68837 before and after. With `--filter` and five classes no label changed. With 180 classes the rounding to bytes changed 0.02% of the labels, where the filter itself changes 4.3%.
+
+**What each change gained.** The changes were written together, so these are not separate builds. They are samples of a profile, in CPU nanoseconds for a pixel of the nightly job, on a Xeon with a load of about 90 on 32 cores and in the build for quick tests. The earlier profile was taken on a similar day, of a job that took 1,731 ns.
+
+| Stage | Before | After |
+|---|---|---|
+| Hidden units and classes | 833 | 155 + 30, and 25 to round the inputs |
+| Features, gate and blending | 215 | About 160. The windows are 86 of that |
+| Of that, the gate's textures, now in vectors | 80 | 13 |
+| The filter | 154 | About 95. By itself, `--filter` went from 769 to 305 |
+| Merging, rules and confidence, on top | 3,970 | 240 |
+
+**The roofline.** A pixel's 192 units take 37 instructions each for 16 pixels, and 8 more for their classes: 91 ns at two a cycle and 2.9 GHz. The kernels take twice that on this machine, where a busy thread shares each core.
 
 ## What failed
 **Planes on demand, for 180 classes that are linear in 16 bands.** A sheet held the features, and a label's plane was made when the solver asked for it. One pass noted each label's least shortfall and one plane for all that stay 4 nats from winning. The guess was 128 cycles for a plane, against about 500 to fetch it. It took **3,366 ns a pixel, against 2,894 with stored planes**, for the same digest. One plane needs a load for every product, and took about 700 cycles on a busy core. And the solver names labels for a group of up to eight blocks, so in most blocks some named label is a far one, and the rest had to be made from all 180. `patches/planes-on-demand.patch` has the code, with a test that was never run. It could win if `write_rest` were allowed to give only a bound, and made several planes at once.

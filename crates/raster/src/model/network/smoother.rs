@@ -423,8 +423,9 @@ mod tests {
             |label: usize, i: usize| [true, i % RECT.width < 20, i / RECT.width > 40 && i % RECT.width > 50][label];
         let plane = |label| (0..RECT.area()).map(move |i| if has(label, i) { 0.05 * noise(i + label) } else { 0.0 });
         let values: Vec<Vec<f32>> = (0..LABELS).map(|label| plane(label).collect()).collect();
-        let shown =
-            |i: usize| if i % 97 == 0 { f32::NAN } else { 3.0 * noise(3 * i) + 20.0 * f32::from(i % RECT.width > 70) };
+        let shown = |i: usize| {
+            if i.is_multiple_of(97) { f32::NAN } else { 3.0 * noise(3 * i) + 20.0 * f32::from(i % RECT.width > 70) }
+        };
         let guide: Vec<f32> = (0..RECT.area()).map(shown).collect();
         let exact = plainly(&values, &guide).concat();
         for negligible in [0.0, 2e-4] {

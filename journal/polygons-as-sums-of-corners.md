@@ -40,7 +40,7 @@ Z-order keeps each row group and each file compact on the ground, so a reader wi
 
 ## Figures
 
-All are from `benches/polygons.py`, in the `quick` profile, on a machine of 32 cores with a load of about 90. So only CPU time means much. It includes about 1.5 s for starting Python, of which 0.7 s are OpenBLAS's threads, which spin when NumPy is imported.
+The first two tables are from `benches/polygons.py`, in the `quick` profile, on a machine of 32 cores with a load of about 90. So only CPU time means much. It includes about 1.5 s for starting Python, of which 0.7 s are OpenBLAS's threads, which spin when NumPy is imported.
 The map has five classes, 465 patches and 79,000 vertices in a megapixel.
 
 | 160 megapixels | CPU seconds | MiB | Output |
@@ -61,8 +61,30 @@ The map has five classes, 465 patches and 79,000 vertices in a megapixel.
 | With 180 classes, and four times the output | 22.5 | 3.4 |
 | 100 megapixels of the network's speckle | 3.6 | 1.8 |
 
-**The roofline.** A pixel must be inflated, at about 0.7 ns, and each vertex is 16 bytes of WKB that zstd takes about 80 ns to compress. On this map that is 7 ns a pixel, against the 15 that it takes. In a profile zstd has a third of the time, tracing a sixth, finding runs 7%, rings 8% and sorting 3%.
-At 15 ns a pixel, 8 terapixels take 33 core-hours, or 0.01 cents a gigapixel.
+The same map, in release builds on an idle machine of 32 cores, three times each and in turn with the Python code that this replaces:
+
+| | Seconds | CPU seconds | MiB |
+|---|---|---|---|
+| 64 megapixels to a GeoPackage, before | 15.2, 15.8, 18.8 | 18.4 to 21.7 | 581 |
+| The same now, 32 threads | 1.2, 1.2, 1.4 | 5.3 to 6.7 | 658 |
+| `areas` of 400 megapixels, before | 2.8, 2.9, 3.4 | 6.1 to 6.6 | 178 |
+| The same now, 32 threads | 0.5, 0.6, 0.6 | 5.9 to 6.1 | 244 |
+| 400 megapixels to GeoParquet, 1 thread | 4.1, 4.2, 4.5 | 7.7 to 8.0 | 323 |
+| 8 threads | 1.2, 1.3, 1.4 | 8.6 to 9.1 | 614 |
+| 4,000 megapixels to GeoParquet, 1 thread | 38.1, 38.5, 40.6 | 43 to 47 | 354 |
+| 8 threads | 6.8, 6.8, 7.9 | 50 to 59 | 766 |
+| 32 threads | 3.7, 3.7, 3.8 | 71 to 75 | 1,842 |
+| `areas` of 4,000 megapixels, 1 thread | 7.9, 8.5, 8.7 | 12 to 13 | 90 |
+| 8 threads | 1.7, 2.1, 2.1 | 15 to 17 | 163 |
+| 32 threads | 1.7, 2.0, 2.1 | 24 to 25 | 302 |
+
+**Eight threads are 5.6 times as fast as one, and the target was 7.** They keep about seven cores busy, and take a sixth more CPU time than one. Neither cause was found. The suspects are a patch of a million vertices at the head of the queue of tables (`TABLES_PER_THREAD`), the last file's sync, and cores that are shared.
+`areas` gains nothing beyond 8 threads. The suspects there are the block cache's lock, which each stripe of 32 rows takes, and the hand-over from the threads that read ahead.
+
+On the idle machine, OpenBLAS's spinning took 3.3 of each run's CPU seconds above. `_startup.py` has ended that for the command since.
+
+**The roofline.** A pixel must be inflated, at about 0.7 ns, and each vertex is 16 bytes of WKB that zstd takes about 80 ns to compress. On the loaded machine that is 7 ns for a pixel of this map, against the 15 that it takes. On the idle one it takes 10. In a profile zstd has a third of the time, tracing a sixth, finding runs 7%, rings 8% and sorting 3%.
+At 10 ns a pixel, 8 terapixels take 22 core-hours, or 0.006 cents a gigapixel.
 
 **A wrong guess.** Asking of each piece whether it has data seemed cheap enough. In a frame of 8 terapixels with 250 megapixels of data it took 45 CPU seconds, for 8 million tasks. Whole squares without files are now passed over.
 

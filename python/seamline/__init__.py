@@ -10,6 +10,7 @@ import importlib
 from types import ModuleType
 from typing import TYPE_CHECKING
 
+from . import _startup  # noqa: F401
 from ._areas import areas, sample
 from ._client import Client, Job
 from ._diff import diff

@@ -138,7 +138,8 @@ impl Task {
                 Box::new(update.program(Labeling::new(grid, update.config)?.with_isa(isa), &about.map, fetch)?)
             }
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
-                Learning::new(scenes, about.survey()?.plan(), config, isa)?.into_program()
+                let survey = about.survey()?;
+                Learning::new(scenes, (survey.plan(), survey.focus.as_deref()), config, isa)?.into_program()
             }
             (Task::GridMarginals(config), Opened::Grid(grid)) => {
                 let in_units = config.in_units(about.fraction_bits)?;

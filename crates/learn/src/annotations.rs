@@ -43,6 +43,15 @@ impl Annotations {
         Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, BORDER_REACH) })
     }
 
+    /// Takes a part of the rectangle out of the model.
+    pub fn leave_out(&mut self, part: Rect) {
+        for y in part.top..part.bottom() {
+            let first = self.index(y, part.left);
+            self.labels[first..][..part.width].fill(UNLABELED);
+            self.is_modelled[first..][..part.width].fill(false);
+        }
+    }
+
     /// Whether the pixel at a row and a column of the scene is part of the model.
     pub fn is_modelled(&self, y: u64, x: u64) -> bool {
         self.is_modelled[self.index(y, x)]

@@ -25,6 +25,8 @@ const LONG_LAG: Round = 12;
 
 /// Tiles take turns so that a round has about so many annotated pixels.
 const PIXELS_IN_A_TURN: u64 = 200_000;
+/// With few labels and with many, more annotated pixels than this are sampled. See journal/learning-from-a-sample.md.
+const SAMPLE_PIXELS: [u64; 2] = [TURNS_MAX as u64 * PIXELS_IN_A_TURN; 2];
 /// With few labels, and with many, that pays from so many turns on.
 const TURNS_MIN: [u32; 2] = [8, 2];
 /// No step from a sample of the tiles reaches a tighter tolerance.
@@ -139,11 +141,20 @@ impl LearnConfig {
         })
     }
 
+    /// How many of so many annotated pixels are trained on, if not all.
+    pub(crate) fn sample_of(&self, pixels: u64) -> Option<u64> {
+        let most = std::env::var("BUDGET").map_or(SAMPLE_PIXELS[usize::from(self.labels > FEW_LABELS)], |it| it.parse().unwrap());
+        (pixels > most && self.turns.is_none() && !self.needs_all_tiles()).then_some(most)
+    }
+
+    fn needs_all_tiles(&self) -> bool {
+        self.learn_penalty || (self.tolerance > 0.0 && self.tolerance < TURNS_TOLERANCE_MIN)
+    }
+
     /// The same with the objective, the turns, the tile size and the lag that suit scenes with so many annotated pixels.
     pub(crate) fn settled_for(&self, pixels: u64) -> LearnConfig {
-        let needs_all = self.learn_penalty || (self.tolerance > 0.0 && self.tolerance < TURNS_TOLERANCE_MIN);
         let suitable = (pixels / PIXELS_IN_A_TURN).min(TURNS_MAX.into()) as u32;
-        let pays = !needs_all && suitable >= TURNS_MIN[usize::from(self.labels > FEW_LABELS)];
+        let pays = !self.needs_all_tiles() && suitable >= TURNS_MIN[usize::from(self.labels > FEW_LABELS)];
         let turns = self.turns.or(pays.then_some(suitable));
         let (tile, lag) = match turns {
             None | Some(1) => (self.tile(), self.lag_for(pixels)),

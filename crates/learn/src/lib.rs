@@ -10,7 +10,8 @@
 //! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
 //! | `classes` | The classes' weights: the classifier that they start from, their prior, gradient and curvature |
 //! | `annotations`, `sample` | What a scene's annotations say of each pixel; the windows that the start is fitted on |
-//! | `problem` | The digest of what is minimised, which says whether earlier weights may be started from |
+//! | `census` | Which squares are annotated, samples of them, and which have changed since earlier weights |
+//! | `problem` | The digests of the settings and the features, which say whether earlier weights may be started from |
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `gate`, `units` | The [`Gate`], which knows the annotated ground; the refusal of features in other units |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
@@ -25,6 +26,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod annotations;
+mod census;
 mod classes;
 mod config;
 mod confusion;
@@ -44,15 +46,16 @@ mod weighted;
 mod weights;
 mod workers;
 
-pub use classes::Linear;
+pub use census::{Census, Changes, Ledger, Square};
+pub use classes::{Choice, Linear};
 pub use config::{LearnConfig, Objective};
 pub use confusion::Confusion;
 pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
 pub use gate::{Familiarity, Gate, WrongTones};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term, WildValues};
-pub use problem::{Problem, Warm};
-pub use scenes::{Learning, Plan};
+pub use problem::{Probes, Problem, Warm};
+pub use scenes::{Earlier, Focus, Learning, Plan, Squares};
 pub use training::Digests;
 pub use training::Nested;
 pub use weighted::WeightScale;

@@ -1,24 +1,20 @@
-//! What a job minimises, as a digest that its weights file keeps.
-//!
-//! The loss is flat where a model is sure and wrong, so training does not unlearn what other annotations have taught, and
-//! no score on the annotations tells the smallest such mistake from chance. A warm start is therefore made only from
-//! weights that were learned for the very same problem.
+//! What a job minimises, apart from where its annotations are. A weights file keeps it, so that a later job can tell
+//! whether those weights are a place to start from.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_model::report::Digest;
-use seamline_model::{InputError, Label, Pixels, Rect, Scene, UNLABELED};
+use seamline_model::{InputError, Label, Pixels, Scene};
+use serde::{Deserialize, Serialize};
 
 use crate::LearnConfig;
-use crate::annotations::checked;
-use crate::evidence::AllowedClasses;
-use crate::sample::{EDGE, count_row};
+use crate::census::{Census, Square};
 use crate::workers::{self, Workers};
 
-/// So many rows of pixels are one task.
-const BAND: usize = 8 * EDGE;
+/// So many squares are probed.
+const PROBES: usize = 32;
+/// The features count as the same unless more than one probe in so many differs.
+const PROBES_FOR_A_CHANGE: usize = 8;
 
 /// Earlier weights that were learned for the same problem.
 pub struct Warm<W> {
@@ -29,64 +25,24 @@ pub struct Warm<W> {
     pub has_converged: bool,
 }
 
-/// Digests of all that learning reads of some scenes. They depend neither on the files' format nor on the tiles.
+/// The settings that decide the objective, and the classes that are annotated.
 pub struct Problem {
-    /// Of the settings and the pixels' values.
-    shared: Digest,
-    /// Of each class's annotations and its weight, if it has any annotations.
+    settings: Digest,
+    /// Of each class's weight and the groups that it is annotated by, if it has any annotations.
     classes: Vec<Option<Digest>>,
 }
 
 impl Problem {
-    /// Reads all annotations, and the pixels around them.
-    pub fn of(
-        scenes: &[Arc<dyn Scene>],
-        config: &LearnConfig,
-        groups: &[Vec<Label>],
-        workers: &dyn Workers,
-    ) -> Result<Problem, InputError> {
-        config.check()?;
-        let allowed_classes = AllowedClasses::new(config.labels, groups);
-        let mut shared = config.objective_digest();
-        let mut annotations = vec![Digest::default(); allowed_classes.len()];
-        let tops = |index: usize| (0..scenes[index].extent().height).step_by(BAND).map(move |top| (index, top));
-        let bands: Vec<(usize, usize)> = (0..scenes.len()).flat_map(tops).collect();
-        let digests = |&(index, top): &(usize, usize)| {
-            let (scene, mut pixels) = (&scenes[index], Pixels::default());
-            let (mut shared, mut annotations) = (Digest::default(), vec![Digest::default(); allowed_classes.len()]);
-            near_annotations(&**scene, top..top + BAND, &allowed_classes, |rect| {
-                let place = [index as u64, scene.guide_bands() as u64, rect.top, rect.left, rect.width as u64];
-                let place: Vec<u8> = place.into_iter().flat_map(u64::to_le_bytes).collect();
-                scene.read(rect, &mut pixels)?;
-                shared = shared.merge(Digest::of(&place, &bytes_of(&pixels)));
-
-                let mut positions = vec![Vec::new(); annotations.len()];
-                for (at, label) in (0u16..).zip(checked(&**scene, rect, &allowed_classes)?) {
-                    if label != UNLABELED {
-                        positions[usize::from(label)].extend(at.to_le_bytes());
-                    }
-                }
-                for (digest, positions) in annotations.iter_mut().zip(positions).filter(|(_, it)| !it.is_empty()) {
-                    *digest = digest.merge(Digest::of(&place, &positions));
-                }
-                Ok(())
-            })?;
-            Ok::<_, InputError>((shared, annotations))
+    /// For scenes with so many pixels of each class, and then of each group.
+    pub fn of(class_pixels: &[u64], config: &LearnConfig, groups: &[Vec<Label>]) -> Problem {
+        let is_annotated = |annotation: usize| class_pixels.get(annotation).is_some_and(|&pixels| pixels > 0);
+        let class = |label: usize| {
+            let is_in = |&group: &usize| groups[group].contains(&(label as Label)) && is_annotated(config.labels + group);
+            let (own, its_groups) = (is_annotated(label), Vec::from_iter((0..groups.len()).filter(is_in)));
+            let cost = config.class_cost(label).to_le_bytes();
+            (own || !its_groups.is_empty()).then(|| Digest::of(&cost, format!("{own}{its_groups:?}").as_bytes()))
         };
-        workers::for_each(workers, &bands, digests, |_, (of_pixels, of_annotations)| {
-            shared = shared.merge(of_pixels);
-            annotations.iter_mut().zip(of_annotations).for_each(|(all, part)| *all = all.merge(part));
-        })?;
-
-        // A group's annotations count for each of its members, so the order of the groups does not matter.
-        let (of_classes, of_groups) = annotations.split_at(config.labels);
-        let class = |(label, &own): (usize, &Digest)| {
-            let with_it = groups.iter().zip(of_groups).filter(|(members, _)| members.contains(&(label as Label)));
-            let all = with_it.fold(own, |all, (_, &group)| all.merge(group));
-            let cost = config.class_cost(label);
-            (all != Digest::default()).then(|| Digest::of(&cost.to_le_bytes(), format!("{own}{all}").as_bytes()))
-        };
-        Ok(Problem { shared, classes: of_classes.iter().enumerate().map(class).collect() })
+        Problem { settings: config.objective_digest(), classes: (0..config.labels).map(class).collect() }
     }
 
     /// The classes that some annotation allows.
@@ -100,41 +56,56 @@ impl Problem {
             let number = number.map_or(u64::MAX, |number| number as u64);
             class.map(|class| Digest::of(&number.to_le_bytes(), class.to_string().as_bytes()))
         };
-        self.classes.iter().zip(numbers).filter_map(numbered).fold(self.shared, Digest::merge)
+        self.classes.iter().zip(numbers).filter_map(numbered).fold(self.settings, Digest::merge)
     }
 }
 
-/// Gives `take` the windows in some rows that have annotations or touch one that has. No annotated pixel's features reach further.
-fn near_annotations(
-    scene: &dyn Scene,
-    rows: Range<usize>,
-    allowed_classes: &AllowedClasses,
-    mut take: impl FnMut(Rect) -> Result<(), InputError>,
-) -> Result<(), InputError> {
-    let extent = scene.extent();
-    // The first columns of the annotated windows in a row of windows, and of those beside them.
-    let lefts_at = |top: usize| {
-        let mut lefts = BTreeSet::new();
-        if top < extent.height {
-            count_row(scene, top, allowed_classes, |rect, _| {
-                let left = rect.left as usize;
-                lefts.extend([left.saturating_sub(EDGE), left, left + EDGE]);
-            })?;
-        }
-        Ok::<_, InputError>(lefts)
-    };
-    let mut above = lefts_at(rows.start.wrapping_sub(EDGE))?;
-    let mut here = lefts_at(rows.start)?;
-    for top in (rows.start..rows.end.min(extent.height)).step_by(EDGE) {
-        let below = lefts_at(top + EDGE)?;
-        above.extend(here.iter().chain(&below));
-        for &left in above.range(..extent.width) {
-            let (height, width) = (EDGE.min(extent.height - top), EDGE.min(extent.width - left));
-            take(Rect { top: top as u64, left: left as u64, height, width })?;
-        }
-        above = std::mem::replace(&mut here, below);
+/// Digests of the pixels in a few annotated squares. They show whether files that have a new version hold other features,
+/// such as another network's scores, and depend neither on the files' format nor on the tiles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probes(Vec<Probe>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Probe {
+    /// The name of the scene, without its folder.
+    scene: String,
+    square: Square,
+    digest: u64,
+}
+
+impl Probes {
+    /// Reads the squares with the least lots.
+    pub fn take(scenes: &[Arc<dyn Scene>], census: &Census, workers: &dyn Workers) -> Result<Probes, InputError> {
+        let mut squares = census.draw(u64::MAX);
+        squares.sort_unstable_by_key(|square| square.lot());
+        squares.truncate(PROBES);
+        let probe = |&square: &Square| {
+            let scene = &*scenes[square.scene as usize];
+            Ok(Probe { scene: short_name(scene).to_owned(), square, digest: digest_of(scene, square)? })
+        };
+        workers::map(workers, &squares, probe).into_iter().collect::<Result<_, _>>().map(Probes)
     }
-    Ok(())
+
+    /// Whether nearly all of those whose scenes are left find the same pixels again.
+    pub fn hold_in(&self, scenes: &[Arc<dyn Scene>], workers: &dyn Workers) -> Result<bool, InputError> {
+        let holds = |probe: &Probe| {
+            let scene = scenes.iter().find(|scene| scenes.len() == 1 || short_name(&***scene) == probe.scene)?;
+            Some(digest_of(&**scene, probe.square).map(|digest| digest == probe.digest))
+        };
+        let held = workers::map(workers, &self.0, holds).into_iter().flatten().collect::<Result<Vec<bool>, _>>()?;
+        Ok(!held.is_empty() && held.iter().filter(|&&holds| !holds).count() * PROBES_FOR_A_CHANGE <= held.len())
+    }
+}
+
+fn short_name(scene: &dyn Scene) -> &str {
+    scene.name().rsplit('/').next().unwrap_or_default()
+}
+
+fn digest_of(scene: &dyn Scene, square: Square) -> Result<u64, InputError> {
+    let Some(rect) = square.rect(scene.extent()) else { return Ok(0) };
+    let mut pixels = Pixels::default();
+    scene.read(rect, &mut pixels)?;
+    Ok(Digest::of(&(scene.guide_bands() as u64).to_le_bytes(), &bytes_of(&pixels)).0[0] as u64)
 }
 
 /// Which pixels have data, and the values of those.

@@ -5,6 +5,7 @@ mod layers;
 mod made;
 mod map;
 mod min_area;
+mod night;
 mod origin;
 mod packed;
 mod pixel_areas;

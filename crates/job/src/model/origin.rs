@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 /// The `made_from` of a weights file. One that was written by hand, or by an earlier version, may lack any part of it.
-pub struct Origin(Value);
+pub struct Origin(pub(super) Value);
 
 impl Origin {
     /// From the text of the file.

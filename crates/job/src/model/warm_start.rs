@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::{About, Form};
 
 /// The keys of a survey's record that depend on the start. The first has the digest of those weights.
-const START_KEYS: [&str; 2] = ["warm_start", "start"];
+const START_KEYS: [&str; 5] = ["warm_start", "start", "trained_pixels", "changed_pixels", "probes"];
 
 impl About {
     /// If it is to be learned from: a hash of all that does not depend on the start, and the digest of a warm one.
@@ -16,7 +16,7 @@ impl About {
             Form::AnnotatedGraph(survey) => (survey.record.clone(), Value::Null),
             _ => return None,
         };
-        let [start, _] = START_KEYS.map(|key| record.as_object_mut()?.shift_remove(key));
+        let [start, ..] = START_KEYS.map(|key| record.as_object_mut()?.shift_remove(key));
         let hash = format!("{:.32}", blake3::hash(json!([record, rest]).to_string().as_bytes()).to_hex());
         Some((hash, start.and_then(|it| Some(it.as_str()?.to_owned()))))
     }

@@ -40,6 +40,11 @@ impl LossShape {
         LossShape { means, axes: axes.take(ENTRIES_MAX / examples.width.max(1)).collect(), run: run as f32 }
     }
 
+    /// One that stands in where no step will be taken.
+    pub fn unknown(labels: usize, features: usize) -> LossShape {
+        LossShape { means: vec![vec![0.0; features]; labels], axes: Vec::new(), run: 1.0 }
+    }
+
     /// Whether it is the shape of a model of this size.
     pub fn fits(&self, labels: usize, features: usize) -> bool {
         let mut vectors = self.means.iter().chain(self.axes.iter().map(|(_, vector)| vector));

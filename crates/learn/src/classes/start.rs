@@ -54,7 +54,7 @@ pub enum Classifier {
 /// What cross-validation chose.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Choice {
-    pub classifier: Classifier,
+    pub(crate) classifier: Classifier,
     /// The share of the examples whose run it got wrong, when they were held out.
     pub held_out_error: f64,
     /// The same when they were not.

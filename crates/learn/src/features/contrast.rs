@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::plane::load;
 use super::{Layers, Plane};
 use crate::matrix::LANES;
+use crate::sample::{Sample, Window};
 
 /// The kind of an edge that leaves the image or touches a pixel without data.
 pub const NO_EDGE: u8 = u8::MAX;
@@ -64,23 +65,23 @@ pub struct Levels {
 }
 
 impl Contrast {
-    /// Fits the ranks to some windows of the scenes, which `sample` reads anew each time.
-    pub(super) fn fit<Windows: Iterator<Item = Result<Layers, InputError>>>(
-        sample: impl Fn() -> Windows,
+    /// Fits the ranks to the windows of a sample, which `read` reads.
+    pub(super) fn fit(
+        sample: &Sample<'_>,
+        read: impl Fn(&Window<'_>) -> Result<Layers, InputError> + Sync,
         is_coarse: bool,
         isa: Isa,
     ) -> Result<Contrast, InputError> {
-        let mut contrast = Contrast { weights: weights_of_bands(sample(), isa)?, ..Contrast::default() };
-        let mut pixels = Vec::new();
-        let mut windows = Vec::new();
-        for layers in sample() {
-            for edges in contrast.measure(&layers?, isa) {
-                for at in (0..edges.exists.len()).step_by(STRIDE).filter(|&at| edges.exists[at]) {
-                    pixels.push(edges.pixels[at]);
-                    windows.push(edges.windows[at]);
-                }
+        let mut contrast = Contrast { weights: weights_of_bands(sample, &read, isa)?, ..Contrast::default() };
+        let of_window = |window: &Window<'_>| {
+            let mut pairs = Vec::new();
+            for edges in contrast.measure(&read(window)?, isa) {
+                let ranked = (0..edges.exists.len()).step_by(STRIDE).filter(|&at| edges.exists[at]);
+                pairs.extend(ranked.map(|at| (edges.pixels[at], edges.windows[at])));
             }
-        }
+            Ok(pairs)
+        };
+        let (pixels, windows) = sample.map(usize::MAX, of_window)?.into_iter().flatten().unzip();
         let ranks: &[f64] = if is_coarse { &FEW_RANKS } else { &RANKS };
         contrast.pixels = Levels::fit(pixels, ranks);
         contrast.windows = Levels::fit(windows, ranks);
@@ -228,26 +229,31 @@ fn squared_distances(
 /// Neighbours mostly share a class, and the variance of their difference is then `s`. Across a boundary it is about 2.
 /// The logarithm of the two cases' odds weighs a squared difference by `1/s - 1/2`: next to nothing for noise.
 fn weights_of_bands(
-    sample: impl Iterator<Item = Result<Layers, InputError>>,
+    sample: &Sample<'_>,
+    read: &(impl Fn(&Window<'_>) -> Result<Layers, InputError> + Sync),
     isa: Isa,
 ) -> Result<Vec<f32>, InputError> {
-    let mut squares = Vec::new();
-    let mut edges = 0.0;
-    for layers in sample {
-        let layers = layers?;
-        if !layers.guide.is_empty() {
-            return Ok(vec![1.0; layers.guide.len()]);
-        }
-        squares.resize(layers.components.len(), 0.0);
-        for direction in DIRECTIONS {
+    if sample.guide_bands() > 0 {
+        return Ok(vec![1.0; sample.guide_bands()]);
+    }
+    let of_window = |window: &Window<'_>| {
+        let layers = read(window)?;
+        Ok(DIRECTIONS.map(|direction| {
             let exists = existing(&layers.present, direction, isa);
-            edges += exists.iter().filter(|&&exists| exists).count() as f64;
-            for (total, plane) in squares.iter_mut().zip(&layers.components) {
+            let of_plane = |plane: &Plane| {
                 let pixels = squared_distances(std::slice::from_ref(plane), &[1.0], (plane, direction), 0, isa);
                 let real = pixels.iter().zip(&exists).filter(|(_, exists)| **exists);
-                *total += real.map(|(&square, _)| f64::from(square)).sum::<f64>();
-            }
-        }
+                real.map(|(&square, _)| f64::from(square)).sum::<f64>()
+            };
+            let squares: Vec<f64> = layers.components.iter().map(of_plane).collect();
+            (exists.iter().filter(|&&exists| exists).count(), squares)
+        }))
+    };
+    let (mut edges, mut squares) = (0.0, Vec::new());
+    for (count, parts) in sample.map(usize::MAX, of_window)?.into_iter().flatten() {
+        squares.resize(parts.len(), 0.0);
+        squares.iter_mut().zip(parts).for_each(|(total, part)| *total += part);
+        edges += count as f64;
     }
     Ok(squares.iter().map(|square| (1.0 / (square / edges).max(1e-3) - 0.5).max(0.01) as f32).collect())
 }

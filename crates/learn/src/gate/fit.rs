@@ -8,10 +8,13 @@ use super::prototypes::{FOLDS, Prototypes};
 use super::texture::{CELL, COMPONENTS, Projection, REACHES, Textures, cells_of, places};
 use super::{Fallback, Gate, looked_at};
 use crate::features::{Recipe, TERMS};
-use crate::sample::Sample;
+use crate::sample::{Sample, Window};
+use crate::workers;
 
 /// Ground is held out in squares of so many cells a side.
 const HELD_OUT_CELLS: u64 = 8;
+/// Windows that follow each other share the cells around them.
+const WINDOWS_IN_A_TASK: usize = 32;
 const COLOURS: usize = 1 << 14;
 /// No dimension of a texture counts as steadier than this. Components have a deviation of 1.
 const DEVIATION_MIN: f32 = 0.02;
@@ -81,12 +84,11 @@ fn projection(recipe: &Recipe, holds_scores: bool) -> Projection {
 
 /// The textures of the sample's annotated cells, and the components of some of its annotated pixels.
 fn points(sample: &Sample<'_>, projection: &Projection, holds_scores: bool) -> Result<[Vec<Point>; 2], InputError> {
-    let (mut of_cells, mut of_pixels, mut pixels) = (Vec::new(), Vec::new(), Pixels::default());
-    let windows: Vec<_> = sample.windows(COLOURS).collect();
-    for windows in windows.chunk_by(|a, b| a.index == b.index) {
+    let of_run = |windows: &&[Window<'_>]| {
+        let (mut of_cells, mut of_pixels, mut pixels) = (Vec::new(), Vec::new(), Pixels::default());
         let scene: Arc<dyn Image> = sample.scenes[windows[0].index].clone();
         let textures = Textures::new(looked_at(&scene, holds_scores), projection, Isa::best());
-        for window in windows {
+        for window in *windows {
             let (rect, cells, bands) = (window.rect, cells_of(window.rect, CELL), textures.image().bands());
             let cell_of = |at: usize| at / rect.width / CELL * cells.width + at % rect.width / CELL;
             let places: Vec<_> = places(cells).map(|(y, x)| [window.index as u64, y, x]).collect();
@@ -101,8 +103,15 @@ fn points(sample: &Sample<'_>, projection: &Projection, holds_scores: bool) -> R
                 of_pixels.push((places[cell_of(at)], components[..projection.components.len()].to_vec()));
             }
         }
-    }
-    Ok([of_cells, of_pixels])
+        Ok::<_, InputError>([of_cells, of_pixels])
+    };
+    let windows: Vec<_> = sample.windows(COLOURS).collect();
+    let runs: Vec<_> = windows.chunk_by(|a, b| a.index == b.index).flat_map(|it| it.chunks(WINDOWS_IN_A_TASK)).collect();
+    let mut points = [Vec::new(), Vec::new()];
+    workers::for_each(sample.workers, &runs, of_run, |_, parts| {
+        points.iter_mut().zip(parts).for_each(|(points, part)| points.extend(part));
+    })?;
+    Ok(points)
 }
 
 /// Neighbouring squares are in different folds. They are made smaller if the annotations lie in too few.

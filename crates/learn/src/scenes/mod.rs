@@ -1,8 +1,11 @@
 //! Learning from annotated scenes, as an [`Algorithm`]. Each scene is cut into tiles, exactly as for labeling.
 
+mod focus;
+mod kept;
 mod palettes;
 mod plan;
 mod rotation;
+mod sequel;
 #[cfg(test)]
 mod tests;
 mod tile;
@@ -23,8 +26,11 @@ use crate::matrix::LANES;
 use crate::training::{Trainer, digest_of_form};
 use crate::weights::EDGE_NATS_MAX;
 use crate::{LearnConfig, Objective, annotations};
+pub use focus::{Focus, Squares};
+use kept::Kept;
 pub use plan::Plan;
 use rotation::Rotation;
+pub use sequel::Earlier;
 
 /// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
 const STRIDE: f64 = 0.5;
@@ -34,12 +40,16 @@ pub struct Learning {
     tiles: Tiles,
     trainer: Trainer,
     turns: u32,
+    /// The objective of weights that stay as they are, if there is nothing to learn.
+    known_objective: Option<f64>,
 }
 
 /// All that the tiles need.
 struct Tiles {
     /// In the order of their tiles.
     parts: Vec<Part>,
+    /// The squares that are trained on, if not all.
+    squares: Option<Squares>,
     recipe: Recipe,
     layout: Layout,
     evidence: Evidence,
@@ -52,6 +62,7 @@ struct Tiles {
 /// A scene with its tiles, which the job numbers from `first`.
 struct Part {
     scene: Arc<dyn Scene>,
+    index: usize,
     tiling: Tiling,
     first: u32,
 }
@@ -60,23 +71,23 @@ impl Learning {
     /// Checks the config against the plan, which was made for these scenes, and reads none of them.
     pub fn new(
         scenes: Vec<Arc<dyn Scene>>,
-        plan: &Plan,
+        (plan, focus): (&Plan, Option<&Focus>),
         config: &LearnConfig,
         isa: Isa,
     ) -> Result<Learning, InputError> {
         config.check()?;
         let config = &plan.settled(config);
-        if !plan.fits(&scenes, config) {
+        if !plan.fits(&scenes, config, focus) {
             return Err(InputError::Invalid("the scenes do not fit their description; submit them again".into()));
         }
         let (mut parts, mut tiles) = (Vec::new(), 0u32);
-        for scene in scenes {
+        for (index, scene) in scenes.into_iter().enumerate() {
             let extent = scene.extent();
             let shape = Shape { height: extent.height as u64, width: extent.width as u64, labels: config.labels };
             let too_many =
                 || InputError::Invalid("the scenes have too many tiles to number; choose larger tiles".into());
             let tiling = Tiling::new(shape, config.tile()).ok_or_else(too_many)?;
-            parts.push(Part { scene, tiling, first: tiles });
+            parts.push(Part { scene, index, tiling, first: tiles });
             tiles = tiles.checked_add(tiling.tiles()).ok_or_else(too_many)?;
         }
 
@@ -85,11 +96,11 @@ impl Learning {
         let trainer = Trainer {
             schedule: config.schedule(),
             form: digest_of_form(&plan.start.recipe),
-            parameters: plan.parameters(config),
-            scale: plan.scale(config),
+            parameters: plan.parameters(config, focus),
+            scale: plan.scale(config, focus),
             metric: Box::new(plan.shape.clone()),
             curvatures: layout.curvatures(),
-            examples: evidence.examples(&plan.class_pixels),
+            examples: plan.weighted_examples(config, focus),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
             keeps_start: plan.keeps_start,
         };
@@ -102,6 +113,7 @@ impl Learning {
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
         let tiles = Tiles {
             parts,
+            squares: focus.and_then(Focus::squares).cloned(),
             recipe: plan.start.recipe.clone(),
             layout,
             evidence,
@@ -110,12 +122,17 @@ impl Learning {
             has_palettes,
             isa,
         };
-        Ok(Learning { tiles, trainer, turns })
+        let known_objective = if let Some(&Focus::Nothing { objective }) = focus { Some(objective) } else { None };
+        Ok(Learning { tiles, trainer, turns, known_objective })
     }
 
     /// The program that the config asks for.
     pub fn into_program(self) -> Box<dyn seamline_model::Program> {
-        if self.turns > 1 { Box::new(Rotation::new(self.tiles, self.trainer, self.turns)) } else { Box::new(self) }
+        match self.known_objective {
+            Some(objective) => Box::new(Kept { trainer: self.trainer, objective }),
+            None if self.turns > 1 => Box::new(Rotation::new(self.tiles, self.trainer, self.turns)),
+            None => Box::new(self),
+        }
     }
 }
 

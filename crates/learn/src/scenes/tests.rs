@@ -54,11 +54,16 @@ impl Scene for Coarse {
     }
 }
 
+fn survey(scenes: &[Arc<dyn Scene>], config: &LearnConfig, groups: &[Vec<Label>], isa: Isa) -> Plan {
+    let census = crate::Census::take(scenes, config, groups, &[], &crate::OneThread).unwrap();
+    Plan::survey((scenes, &census), config, groups, None, false, &crate::OneThread, isa).unwrap().0
+}
+
 fn learning(config: &LearnConfig, isa: Isa) -> (Learning, Plan) {
     let scenes: Vec<_> = open(SCENES).into_iter().map(|scene| Arc::new(Coarse(scene)) as Arc<dyn Scene>).collect();
-    let (plan, _) = Plan::survey(&scenes, config, &[vec![0, 1]], None, false, &crate::OneThread, isa).unwrap();
+    let plan = survey(&scenes, config, &[vec![0, 1]], isa);
     assert!(plan.class_pixels[3] > 0 && plan.examples() < 2 * 30 * 34, "some pixels have a group, and some nothing");
-    (Learning::new(scenes, &plan, config, isa).unwrap(), plan)
+    (Learning::new(scenes, (&plan, None), config, isa).unwrap(), plan)
 }
 
 fn ending(job: &Lockstep) -> Value {
@@ -171,8 +176,8 @@ fn pixels_far_from_any_annotation_are_left_out_whatever_the_tiles() {
     assert!(near < 20_000);
     let losses = [200, 23].map(|tile| {
         let config = config(tile, 1e-4);
-        let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, &crate::OneThread, Isa::best()).unwrap();
-        let job = Learning::new(scenes.clone(), &plan, &config, Isa::best()).unwrap();
+        let plan = survey(&scenes, &config, &[], Isa::best());
+        let job = Learning::new(scenes.clone(), (&plan, None), &config, Isa::best()).unwrap();
         let start: Vec<f32> = job.trainer.start();
         let sums = sums_at(&job, &start, 60);
         assert_eq!(sums.variables, near);
@@ -213,8 +218,8 @@ fn no_instruction_set_changes_a_bit() {
 /// The reports and the ending of a job, which must keep to its needs.
 fn in_turns(scenes: &str, config: &LearnConfig, isa: Isa) -> (Vec<Value>, Value) {
     let scenes = open(scenes);
-    let (plan, _) = Plan::survey(&scenes, config, &[], None, false, &crate::OneThread, isa).unwrap();
-    let program = Learning::new(scenes, &plan, config, isa).unwrap().into_program();
+    let plan = survey(&scenes, config, &[], isa);
+    let program = Learning::new(scenes, (&plan, None), config, isa).unwrap().into_program();
     let (job, needs) = (Lockstep::run(&*program).unwrap(), program.needs());
     for (record, state) in job.records().iter().zip(job.states()) {
         assert!(record.borders.iter().map(Bytes::len).sum::<usize>() as u64 <= needs.border_bytes);
@@ -245,9 +250,9 @@ fn what_sleeping_tiles_have_left_on_their_seams_joins_a_scene_into_one_model() {
     let scenes = open("scenes:1x64x64,labels=4,bands=2,noise=250");
     let objectives = [64, 8].map(|tile| {
         let config = LearnConfig { labels: 4, turns: Some(4), windows: Some(0), max_rounds: 64, ..config(tile, 0.0) };
-        let (mut plan, _) = Plan::survey(&scenes, &config, &[], None, false, &crate::OneThread, Isa::best()).unwrap();
+        let mut plan = survey(&scenes, &config, &[], Isa::best());
         plan.keeps_start = true;
-        let program = Learning::new(scenes.clone(), &plan, &config, Isa::best()).unwrap().into_program();
+        let program = Learning::new(scenes.clone(), (&plan, None), &config, Isa::best()).unwrap().into_program();
         let done = ending(&Lockstep::run(&*program).unwrap());
         done["objective"].as_f64().unwrap() - done["disagreement"].as_f64().unwrap()
     });
@@ -306,8 +311,8 @@ fn the_grid_of_some_weights_is_the_same_in_any_rectangles_and_on_any_instruction
 fn check_grid(labels: usize, windows: usize) {
     let config = LearnConfig { labels, windows: Some(windows), ..LearnConfig::default() };
     let scenes = open(&format!("scenes:1x150x140,labels={labels},bands=3"));
-    let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, &crate::OneThread, Isa::best()).unwrap();
-    let start: Vec<f32> = plan.parameters(&config).iter().map(|parameter| parameter.start).collect();
+    let plan = survey(&scenes, &config, &[], Isa::best());
+    let start: Vec<f32> = plan.parameters(&config, None).iter().map(|parameter| parameter.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
     assert_eq!(
         crate::Weights::from_json("it", weights.to_json(None, (), None::<()>, ()).as_bytes()).as_ref(),

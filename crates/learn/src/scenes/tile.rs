@@ -4,9 +4,9 @@ use bytes::Bytes;
 use seamline_grid_marginals::{BLOCK, Outcome, Palette, ReadRow, TakeRow, Tile, Visit};
 use seamline_model::algorithm::{Step, Turn};
 use seamline_model::codec::{self, Packed};
-use seamline_model::{InputError, Record, Rect, Scene, Side};
+use seamline_model::{InputError, Record, Rect, Side};
 
-use super::{Learning, Tiles, palettes};
+use super::{Learning, Part, Tiles, palettes};
 use crate::annotations::Annotations;
 use crate::classes::Errors;
 use crate::features::{Features, NO_EDGE, span_without};
@@ -26,7 +26,7 @@ pub fn advance(job: &Learning, turn: Turn<'_, Learning>, passes: u32) -> Result<
     let weights = job.trainer.weights(&turn.directive);
     let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();
     let output = Trainer::output(turn.tile, &weights);
-    let Some(example) = Example::read(&job.tiles, &*part.scene, part.tiling.rect(tile))? else {
+    let Some(example) = Example::read(&job.tiles, part, part.tiling.rect(tile))? else {
         let record = Record { borders: vec![Default::default(); sides.len()], note: (), output };
         return Ok(Some(Step::<Learning> { record, ..Default::default() }));
     };
@@ -71,8 +71,14 @@ pub struct Example<'a> {
 
 impl<'a> Example<'a> {
     /// `None` if no pixel there is near an annotation.
-    pub fn read(job: &'a Tiles, scene: &dyn Scene, rect: Rect) -> Result<Option<Example<'a>>, InputError> {
-        let annotations = Annotations::read(scene, rect, &job.evidence.allowed_classes)?;
+    pub fn read(job: &'a Tiles, part: &Part, rect: Rect) -> Result<Option<Example<'a>>, InputError> {
+        if job.squares.as_ref().is_some_and(|squares| !squares.touch(part.index, rect)) {
+            return Ok(None);
+        }
+        let scene = &*part.scene;
+        let mut annotations = Annotations::read(scene, rect, &job.evidence.allowed_classes)?;
+        let around = rect.grown(1, scene.extent());
+        job.squares.iter().flat_map(|it| it.gaps_in(part.index, around)).for_each(|gap| annotations.leave_out(gap));
         let places = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
         let mut skip: Vec<bool> = places.map(|(y, x)| !annotations.is_modelled(y, x)).collect();
         if !skip.contains(&false) {

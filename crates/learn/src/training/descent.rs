@@ -50,6 +50,8 @@ pub struct State {
     best: Iterate,
     border_bytes: u64,
     curvature: Vec<f32>,
+    /// The mean square of the latest turns' gradients.
+    turn_gradient_square: f64,
     /// The weights that it sent out, before they are scaled.
     sent: Vec<f32>,
 }
@@ -80,11 +82,18 @@ impl Descent {
 
     /// Whether the beliefs of a closing round agree, and its gradient promises next to nothing, or a whole cycle has
     /// gained as little.
-    fn has_converged(&self, now: Report, earlier: Option<Report>) -> bool {
+    ///
+    /// From the second cycle on, a gradient also counts as none if it is within its standard error among the turns
+    /// (Mahsereci, Balles, Lassner and Hennig 2017). Other annotations of the same ground would then pull as hard in
+    /// another direction. Tens of thousands of weights go on gaining from there, but only by learning these by heart.
+    fn has_converged(&self, now: Report, earlier: Option<Report>, turn_gradient_square: f64) -> bool {
         let tolerance = self.trainer.schedule.tolerance;
         let promised = now.gradient * now.gradient / 2.0;
         let gain = earlier.map_or(f64::INFINITY, |earlier| earlier.objective - now.objective);
-        let is_level = (-tolerance..GAIN_MIN * tolerance).contains(&gain) && promised <= now.objective.max(tolerance);
+        let is_noise = earlier.is_some() && 2.0 * promised * f64::from(self.turns) <= turn_gradient_square;
+        let is_level = gain >= -tolerance
+            && (gain < GAIN_MIN * tolerance || is_noise)
+            && promised <= now.objective.max(tolerance);
         now.disagreement <= tolerance && (promised <= PROMISE_MAX * tolerance || is_level || self.trainer.keeps_start)
     }
 }
@@ -117,9 +126,13 @@ impl Policy for Descent {
         }
         let (now, mut step) = trainer.measure(round, &point, sums, &curvature);
         state.border_bytes += sums.border_bytes;
+        if !is_closing {
+            let square = now.report.gradient * now.report.gradient;
+            state.turn_gradient_square += (square - state.turn_gradient_square) / f64::from((round + 1).min(MEMORY));
+        }
 
         let earlier = Some(state.best.report).filter(|_| self.phase(state.best.round) == Phase::Closing);
-        let has_converged = is_closing && self.has_converged(now.report, earlier);
+        let has_converged = is_closing && self.has_converged(now.report, earlier, state.turn_gradient_square);
         let is_best = earlier.is_none_or(|earlier| is_closing && now.report.objective < earlier.objective);
         state.now = now;
         if is_best || has_converged {

@@ -1,0 +1,273 @@
+//! One pass over all annotations, which reads no features. It finds the *squares* that are annotated, draws samples of
+//! them, and makes the [`Ledger`] by which a later job finds the squares that have changed.
+//!
+//! A square is drawn by a hash of its place, so a change elsewhere does not change the draw.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use seamline_model::report::Digest;
+use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
+use serde::{Deserialize, Serialize};
+
+use crate::LearnConfig;
+use crate::annotations::checked;
+use crate::evidence::AllowedClasses;
+use crate::workers::{self, Workers};
+
+/// The height and width of a square. It divides the usual sizes of a raster's blocks.
+pub const SIDE: usize = 128;
+/// Annotations are read so many columns at a time.
+const STRIP_WIDTH: usize = 32 * SIDE;
+/// The sums in a [`Tally`]'s sketch.
+const SKETCH: usize = 8;
+
+/// A square of a scene, by its row and column among the squares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Square {
+    pub scene: u32,
+    pub row: u32,
+    pub column: u32,
+}
+
+impl Square {
+    /// Its pixels in a scene of this extent, if it has any.
+    pub(crate) fn rect(self, extent: Rect) -> Option<Rect> {
+        let [top, left] = [self.row, self.column].map(|number| u64::from(number) * SIDE as u64);
+        Rect { top, left, height: SIDE, width: SIDE }.intersection(extent)
+    }
+
+    /// Those that touch a rectangle of a scene.
+    pub(crate) fn covering(scene: usize, rect: Rect) -> impl Iterator<Item = Square> {
+        let numbers = |first: u64, end: u64| (first / SIDE as u64) as u32..end.div_ceil(SIDE as u64) as u32;
+        numbers(rect.top, rect.bottom()).flat_map(move |row| {
+            numbers(rect.left, rect.right()).map(move |column| Square { scene: scene as u32, row, column })
+        })
+    }
+
+    /// Squares are drawn in the order of this number, which looks random.
+    pub(crate) fn lot(self) -> u64 {
+        mix(mix(u64::from(self.row) << 32 | u64::from(self.column)) ^ u64::from(self.scene))
+    }
+}
+
+/// The finaliser of SplitMix64 (Steele, Lea and Flood 2014).
+fn mix(number: u64) -> u64 {
+    let number = number.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    number ^ number >> 31
+}
+
+/// What is remembered of the annotations in some squares. Tallies add up, and every sum wraps around.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Tally {
+    pixels: u32,
+    digest: u32,
+    /// A count sketch (Charikar, Chen and Farach-Colton 2002): a hash of each pixel's place and class adds 1 or -1 to one
+    /// of these. The squared distance between two sketches is about the number of terms that only one of them has.
+    sketch: [i8; SKETCH],
+}
+
+impl Tally {
+    fn add(&mut self, other: Tally) {
+        self.pixels = self.pixels.wrapping_add(other.pixels);
+        self.digest = self.digest.wrapping_add(other.digest);
+        self.sketch.iter_mut().zip(other.sketch).for_each(|(sum, part)| *sum = sum.wrapping_add(part));
+    }
+}
+
+/// The tallies of all annotations, which a weights file keeps. Squares share 65,536 accounts by a hash of their scene's
+/// name and their place, so it stays under 1.3 MB.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger(BTreeMap<u16, Tally>);
+
+/// Some annotated pixels that have changed in one way. Their number is an estimate.
+#[derive(Debug, Default)]
+pub(crate) struct Change {
+    pub pixels: u64,
+    /// The annotated squares that may hold them.
+    pub squares: Vec<Entry>,
+}
+
+/// How annotations differ from earlier ones.
+#[derive(Debug, Default)]
+pub struct Changes {
+    pub(crate) added: Change,
+    /// Pixels that have another class now.
+    pub(crate) corrected: Change,
+    removed: u64,
+}
+
+impl Changes {
+    /// About how many pixels differ. It is 0 only if none does.
+    pub fn pixels(&self) -> u64 {
+        self.added.pixels + self.corrected.pixels + self.removed
+    }
+}
+
+/// A square that has annotations.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub square: Square,
+    pixels: u16,
+    account: u16,
+}
+
+/// The squares with the least lots, until they have so many annotated pixels, in the order of the scenes.
+pub(crate) fn draw(entries: &[Entry], pixels: u64) -> Vec<Square> {
+    let mut entries = entries.to_vec();
+    entries.sort_unstable_by_key(|entry| (entry.square.lot(), entry.square));
+    let mut drawn = 0;
+    let is_needed = |entry: &&Entry| {
+        let before = drawn;
+        drawn += u64::from(entry.pixels);
+        before < pixels
+    };
+    let mut squares: Vec<Square> = entries.iter().take_while(is_needed).map(|entry| entry.square).collect();
+    squares.sort_unstable();
+    squares
+}
+
+/// The annotated pixels of some squares.
+pub(crate) fn pixels_of(entries: &[Entry]) -> u64 {
+    entries.iter().map(|entry| u64::from(entry.pixels)).sum()
+}
+
+/// What is annotated, and where.
+pub struct Census {
+    entries: Vec<Entry>,
+    /// For each annotation, the square that has most of it, with that number of pixels.
+    richest: Vec<Option<(u16, Square)>>,
+    /// The annotated pixels of each class, and then of each group.
+    pub class_pixels: Vec<u64>,
+    /// The annotated pixels of each scene.
+    pub scene_pixels: Vec<u64>,
+    /// What a later census is compared with.
+    pub ledger: Ledger,
+}
+
+impl Census {
+    /// Refuses an annotation that means nothing. In the ledger the classes have these `numbers`, where they have one.
+    pub fn take(
+        scenes: &[Arc<dyn Scene>],
+        config: &LearnConfig,
+        groups: &[Vec<Label>],
+        numbers: &[Option<usize>],
+        workers: &dyn Workers,
+    ) -> Result<Census, InputError> {
+        config.check()?;
+        let allowed_classes = AllowedClasses::new(config.labels, groups);
+        let mut keys: [Label; 256] = std::array::from_fn(|annotation| annotation as Label);
+        for (key, number) in keys.iter_mut().zip(numbers) {
+            *key = number.map_or(UNLABELED - 1, |number| number as Label);
+        }
+        let mut census = Census {
+            entries: Vec::new(),
+            richest: vec![None; allowed_classes.len()],
+            class_pixels: vec![0; allowed_classes.len()],
+            scene_pixels: vec![0; scenes.len()],
+            ledger: Ledger::default(),
+        };
+        // A single mosaic may have a new name every night.
+        let name = |scene: usize| scenes[scene].name().rsplit('/').next().filter(|_| scenes.len() > 1).unwrap_or("");
+        let count = |&(scene, strip): &(usize, Rect)| {
+            let labels = checked(&*scenes[scene], strip, &allowed_classes)?;
+            let name = Digest::of(b"scene", name(scene).as_bytes()).0[0] as u64;
+            let counted = Square::covering(scene, strip).filter_map(|square| {
+                let seed = mix(name ^ Square { scene: 0, ..square }.lot());
+                let (left, width) = square.rect(strip).map(|rect| ((rect.left - strip.left) as usize, rect.width))?;
+                let (tally, counts) = tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
+                let entry = Entry { square, pixels: tally.pixels as u16, account: seed as u16 };
+                (tally.pixels > 0).then_some((entry, tally, counts))
+            });
+            Ok::<_, InputError>(counted.collect::<Vec<_>>())
+        };
+        let strips: Vec<_> = (0..scenes.len()).flat_map(|at| strips(scenes[at].extent()).map(move |it| (at, it))).collect();
+        workers::for_each(workers, &strips, count, |&(scene, _), counted| {
+            for (entry, tally, counts) in counted {
+                for ((total, richest), count) in census.class_pixels.iter_mut().zip(&mut census.richest).zip(counts) {
+                    *total += u64::from(count);
+                    *richest = (*richest).max((count > 0).then_some((count, entry.square)));
+                }
+                census.scene_pixels[scene] += u64::from(entry.pixels);
+                census.ledger.0.entry(entry.account).or_default().add(tally);
+                census.entries.push(entry);
+            }
+        })?;
+        Ok(census)
+    }
+
+    /// All annotated pixels.
+    pub fn pixels(&self) -> u64 {
+        self.scene_pixels.iter().sum()
+    }
+
+    /// Squares with about so many annotated pixels, or all if there are no more.
+    pub fn draw(&self, pixels: u64) -> Vec<Square> {
+        draw(&self.entries, pixels)
+    }
+
+    /// The same, with the square that has most of each class, however rare that is.
+    pub(crate) fn draw_with_every_class(&self, pixels: u64) -> Vec<Square> {
+        let mut squares = self.draw(pixels);
+        squares.extend(self.richest.iter().flatten().map(|&(_, square)| square));
+        squares.sort_unstable();
+        squares.dedup();
+        squares
+    }
+
+    /// How these annotations differ from those of an earlier ledger.
+    pub fn changes_since(&self, earlier: &Ledger) -> Changes {
+        let mut squares_of: BTreeMap<u16, Vec<Entry>> = earlier.0.keys().map(|&account| (account, Vec::new())).collect();
+        self.entries.iter().for_each(|&entry| squares_of.entry(entry.account).or_default().push(entry));
+        let mut changes = Changes::default();
+        for (account, squares) in squares_of {
+            let [now, then] = [&self.ledger, earlier].map(|ledger| ledger.0.get(&account).copied().unwrap_or_default());
+            if now == then {
+                continue;
+            }
+            let growth = u64::from(now.pixels.abs_diff(then.pixels));
+            let gaps = now.sketch.iter().zip(then.sketch).map(|(now, then)| now.wrapping_sub(then).unsigned_abs());
+            let distance: u64 = gaps.map(|gap| u64::from(gap).pow(2)).sum();
+            // A corrected pixel counts twice in the distance. By chance that is rarely three times what it should be.
+            let is_corrected = now.pixels.min(then.pixels) > 0 && distance >= 3 * growth;
+            let (change, pixels) = match (is_corrected, now.pixels > then.pixels) {
+                (true, _) => (&mut changes.corrected, ((distance + growth) / 2).clamp(1, now.pixels.into())),
+                (false, true) => (&mut changes.added, growth),
+                (false, false) => {
+                    changes.removed += growth;
+                    continue;
+                }
+            };
+            change.pixels += pixels;
+            change.squares.extend(squares);
+        }
+        changes
+    }
+}
+
+/// Cuts a scene into rectangles that are one square high.
+fn strips(extent: Rect) -> impl Iterator<Item = Rect> {
+    let row = move |top| {
+        (0..extent.right()).step_by(STRIP_WIDTH).map(move |left| Rect { top, left, height: SIDE, width: STRIP_WIDTH })
+    };
+    (0..extent.bottom()).step_by(SIDE).flat_map(row).filter_map(move |strip| strip.intersection(extent))
+}
+
+/// That of the rows of one square, with its pixels of each annotation.
+fn tally<'a>(rows: impl Iterator<Item = &'a [Label]>, keys: &[Label; 256], seed: u64) -> (Tally, [u16; 256]) {
+    let (mut tally, mut counts) = (Tally::default(), [0; 256]);
+    for (y, row) in rows.enumerate() {
+        for (x, &label) in row.iter().enumerate().filter(|(_, label)| **label != UNLABELED) {
+            let hash = mix(seed ^ ((y * SIDE + x) << 8 | usize::from(keys[usize::from(label)])) as u64);
+            let sum = &mut tally.sketch[hash as usize % SKETCH];
+            *sum = sum.wrapping_add((hash >> 8 & 2) as i8 - 1);
+            tally.digest = tally.digest.wrapping_add((hash >> 32) as u32);
+            tally.pixels += 1;
+            counts[usize::from(label)] += 1;
+        }
+    }
+    (tally, counts)
+}

@@ -2,7 +2,6 @@
 import fcntl
 import json
 import os
-import runpy
 import shutil
 import subprocess
 import sys
@@ -13,6 +12,7 @@ import pytest
 import rasterio
 
 import jobs
+from seamline import _nightly
 
 CODES = np.uint8([11, 41, 42])
 ONE_CLASS_MISSING = CODES[[0, 1, 1]]
@@ -225,7 +225,7 @@ def test_a_night_gets_past_one_band_that_is_dropped_and_one_that_is_added(team):
 
 def test_publishing_reaches_the_disk(tmp_path, monkeypatch):
     """N24. The folder with the link is synced after the link is made."""
-    publish, synced = runpy.run_path(str(jobs.ROOT / "examples/nightly.py"))["publish"], []
+    publish, synced = _nightly.publish, []
     monkeypatch.setattr(os, "fsync", lambda file: synced.append((os.fstat(file).st_ino, (tmp_path / "current").exists())))
     (tmp_path / "tonight").mkdir()
     publish(tmp_path / "tonight", tmp_path / "current")

@@ -10,6 +10,8 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from . import _native
+from . import _native, _nightly
+from ._areas import areas, sample
 from ._drawn import Drawing, area_in, check_area_options
 from ._errors import BadInput, Error
 from ._legends import legend_in
@@ -92,6 +94,7 @@ COMMANDS: dict[str, Callable[[argparse.ArgumentParser, Sequence[str]], None]] = 
     "diff": run_diff,
     "sample": run_sample,
     "sheets": run_sheets,
+    "nightly": _nightly.run,
 }
 
 

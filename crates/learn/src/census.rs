@@ -15,10 +15,13 @@ use crate::annotations::checked;
 use crate::evidence::AllowedClasses;
 use crate::workers::{self, Workers};
 
-/// The height and width of a square. It divides the usual sizes of a raster's blocks.
+/// The height and width of a square.
 pub const SIDE: usize = 128;
-/// Annotations are read so many columns at a time.
-const STRIP_WIDTH: usize = 32 * SIDE;
+/// The mesh of squares begins so far above and left of a scene. One square in four then lies in the middle of a block of
+/// 256 pixels. With the margin of its features, it needs only one block of a file, and one of the filter.
+pub const SHIFT: u64 = SIDE as u64 / 2;
+/// Annotations are read in strips of so many squares.
+const STRIP_SQUARES: u32 = 32;
 /// The sums in a [`Tally`]'s sketch.
 const SKETCH: usize = 8;
 
@@ -34,21 +37,30 @@ pub struct Square {
 impl Square {
     /// Its pixels in a scene of this extent, if it has any.
     pub(crate) fn rect(self, extent: Rect) -> Option<Rect> {
-        let [top, left] = [self.row, self.column].map(|number| u64::from(number) * SIDE as u64);
-        Rect { top, left, height: SIDE, width: SIDE }.intersection(extent)
+        let span = |number: u32| match u64::from(number) {
+            0 => (0, SIDE - SHIFT as usize),
+            number => (number * SIDE as u64 - SHIFT, SIDE),
+        };
+        let ((top, height), (left, width)) = (span(self.row), span(self.column));
+        Rect { top, left, height, width }.intersection(extent)
     }
 
     /// Those that touch a rectangle of a scene.
     pub(crate) fn covering(scene: usize, rect: Rect) -> impl Iterator<Item = Square> {
-        let numbers = |first: u64, end: u64| (first / SIDE as u64) as u32..end.div_ceil(SIDE as u64) as u32;
+        let numbers = |first: u64, end: u64| ((first + SHIFT) / SIDE as u64) as u32..(end + SHIFT).div_ceil(SIDE as u64) as u32;
         numbers(rect.top, rect.bottom()).flat_map(move |row| {
             numbers(rect.left, rect.right()).map(move |column| Square { scene: scene as u32, row, column })
         })
     }
 
-    /// Squares are drawn in the order of this number, which looks random.
+    /// Squares are drawn in the order of this number. It looks random, but those in the [middle](SHIFT) of a block come first.
     pub(crate) fn lot(self) -> u64 {
-        mix(mix(u64::from(self.row) << 32 | u64::from(self.column)) ^ u64::from(self.scene))
+        let is_in_the_middle = self.row % 2 == 1 && self.column % 2 == 1;
+        mix(self.place_hash() ^ u64::from(self.scene)) >> 1 | u64::from(!is_in_the_middle) << 63
+    }
+
+    fn place_hash(self) -> u64 {
+        mix(u64::from(self.row) << 32 | u64::from(self.column))
     }
 }
 
@@ -176,7 +188,7 @@ impl Census {
             let labels = checked(&*scenes[scene], strip, &allowed_classes)?;
             let name = Digest::of(b"scene", name(scene).as_bytes()).0[0] as u64;
             let counted = Square::covering(scene, strip).filter_map(|square| {
-                let seed = mix(name ^ Square { scene: 0, ..square }.lot());
+                let seed = mix(name ^ square.place_hash());
                 let (left, width) = square.rect(strip).map(|rect| ((rect.left - strip.left) as usize, rect.width))?;
                 let (tally, counts) = tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
                 let entry = Entry { square, pixels: tally.pixels as u16, account: seed as u16 };
@@ -250,10 +262,12 @@ impl Census {
 
 /// Cuts a scene into rectangles that are one square high.
 fn strips(extent: Rect) -> impl Iterator<Item = Rect> {
-    let row = move |top| {
-        (0..extent.right()).step_by(STRIP_WIDTH).map(move |left| Rect { top, left, height: SIDE, width: STRIP_WIDTH })
-    };
-    (0..extent.bottom()).step_by(SIDE).flat_map(row).filter_map(move |strip| strip.intersection(extent))
+    let firsts = Square::covering(0, extent).filter(|square| square.column.is_multiple_of(STRIP_SQUARES));
+    firsts.filter_map(move |square| {
+        let first = square.rect(extent)?;
+        let next = Square { column: square.column + STRIP_SQUARES, ..square }.rect(extent);
+        Some(Rect { width: (next.map_or(extent.right(), |next| next.left) - first.left) as usize, ..first })
+    })
 }
 
 /// That of the rows of one square, with its pixels of each annotation.

@@ -158,7 +158,10 @@ impl LearnConfig {
         let turns = self.turns.or(pays.then_some(suitable));
         let (tile, lag) = match turns {
             None | Some(1) => (self.tile(), self.lag_for(pixels)),
-            _ => (self.tile.unwrap_or(if pixels < PIXELS_FOR_LARGE_TILES { 64 } else { 128 }), self.schedule().lag),
+            _ => {
+                let are_large = pixels >= PIXELS_FOR_LARGE_TILES && self.sample_of(pixels).is_none();
+                (self.tile.unwrap_or(if are_large { 128 } else { 64 }), self.schedule().lag)
+            }
         };
         LearnConfig { objective: Some(self.objective()), tile: Some(tile), lag: Some(lag), turns, ..self.clone() }
     }

@@ -48,10 +48,8 @@ pub struct Reading {
     #[serde(flatten)]
     pub map: MapReading,
 
-    // For `learn` this is a warm start, which is off by default since it needs earlier weights and saves time only if
-    // nothing has changed. On 12 sets that had gained a scene it took 191 rounds against 200, and it is now set aside
-    // there. Turn it on for a nightly run, so that a night without changes keeps its weights. See
-    // journal/bugs/N30-a-smaller-correction.md.
+    // For `learn` this is a warm start, which is off by default since it needs earlier weights. Turn it on for a nightly
+    // run: the map then holds still, and a night takes seconds. See journal/a-night-builds-on-the-last.md.
     /// Weights that `learn` wrote. MODEL then holds features for them to score
     #[arg(long, value_name = "W.json", alias = "warm-start")]
     pub weights: Option<PathBuf>,

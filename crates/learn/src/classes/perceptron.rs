@@ -83,7 +83,7 @@ impl Perceptron {
             for (scores, &(annotation, example)) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
                 let given = offsets.get(example * labels..(example + 1) * labels).unwrap_or_default();
                 scores.iter_mut().zip(given).for_each(|(score, given)| *score += given);
-                differentiate(scores, labels, allowed_classes.allowed(annotation));
+                differentiate(scores, labels, allowed_classes.allowed(annotation), isa);
                 scores.iter_mut().for_each(|slope| *slope *= examples.costs[example]);
             }
             let mut back = second.backward(&slopes, isa);
@@ -127,20 +127,25 @@ fn with_rare_classes_repeated(mut examples: Vec<(usize, usize)>, labels: usize) 
 }
 
 /// Turns a pixel's scores into the derivatives of its loss: the softmax, less the softmax of the allowed classes.
-fn differentiate(scores: &mut [f32], labels: usize, allowed: &[bool]) {
-    let (scores, padding) = scores.split_at_mut(labels);
-    padding.fill(0.0);
-    let top = scores.iter().copied().fold(f32::MIN, f32::max);
-    let mut all = 0.0;
-    let mut inside = 0.0;
-    for (score, &is_allowed) in scores.iter_mut().zip(allowed) {
-        *score = math::exp_f32((*score - top).max(-30.0));
-        all += *score;
-        inside += if is_allowed { *score } else { 0.0 };
-    }
-    for (odds, &is_allowed) in scores.iter_mut().zip(allowed) {
-        *odds = *odds / all - if is_allowed { *odds / inside } else { 0.0 };
-    }
+fn differentiate(scores: &mut [f32], labels: usize, allowed: &[bool], isa: Isa) {
+    isa.run(
+        #[inline(always)]
+        || {
+            let top = scores[..labels].iter().fold(f32::MIN, |top, &score| if score > top { score } else { top });
+            // With the padding, that is whole vectors.
+            scores.iter_mut().for_each(|score| *score = math::exp_f32((*score - top).clamp(-30.0, 0.0)));
+            let (scores, padding) = scores.split_at_mut(labels);
+            padding.fill(0.0);
+            let (mut all, mut inside) = (0.0, 0.0);
+            for (&odds, &is_allowed) in scores.iter().zip(allowed) {
+                all += odds;
+                inside += if is_allowed { odds } else { 0.0 };
+            }
+            for (odds, &is_allowed) in scores.iter_mut().zip(allowed) {
+                *odds = *odds / all - if is_allowed { *odds } else { 0.0 } / inside;
+            }
+        },
+    );
 }
 
 fn mean_features(examples: &Examples) -> Vec<f32> {
@@ -179,13 +184,15 @@ impl Layer {
 
     /// From the derivatives by the outputs to those by the inputs.
     fn backward(&self, slopes: &[f32], isa: Isa) -> Vec<f32> {
-        let transposed =
-            (0..self.lanes * self.inputs).map(|at| self.weights[at % self.inputs * self.lanes + at / self.inputs]);
+        let mut transposed = Vec::with_capacity(self.lanes * self.inputs);
+        for lane in 0..self.lanes {
+            transposed.extend(self.weights.chunks_exact(self.lanes).take(self.inputs).map(|row| row[lane]));
+        }
         let mut back = vec![0.0; BATCH * self.inputs];
         multiply(
             isa,
             Strided { values: slopes, steps: (self.lanes, 1) },
-            &transposed.collect::<Vec<_>>(),
+            &transposed,
             self.inputs,
             &mut back,
         );
@@ -198,6 +205,7 @@ impl Layer {
         multiply(isa, Strided { values: batch, steps: (1, self.inputs) }, slopes, self.lanes, of_weights);
         multiply(isa, Strided { values: &[1.0], steps: (0, 0) }, slopes, self.lanes, of_biases);
         let [means, squares] = &mut self.moments;
+        isa.run(#[inline(always)] || {
         for (((weight, sum), mean), square) in self.weights.iter_mut().zip(gradient).zip(means).zip(squares) {
             // The small constants keep the numbers of a dead unit from becoming subnormal, which is very slow.
             let slope = sum / BATCH as f32 + decay * *weight + 1e-12;
@@ -205,6 +213,7 @@ impl Layer {
             *square += 0.01 * (slope * slope + 1e-12 - *square);
             *weight -= rate * *mean / square.sqrt();
         }
+});
     }
 
     fn functions(&self, outputs: usize) -> Vec<Linear> {

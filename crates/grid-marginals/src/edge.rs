@@ -9,6 +9,7 @@ use std::slice::from_mut;
 use seamline_model::math;
 
 use crate::domain::Domain;
+use crate::hierarchy::Hierarchy;
 use crate::vector::{Floats, Real, Vector, apart, flat, flat_mut};
 
 /// The most kernels of a table that are kept, each for one cost and direction.
@@ -51,10 +52,20 @@ impl<F: Real> Edge<F> {
 /// The penalty that all edges share.
 pub(crate) enum Penalty<D: Domain> {
     Potts,
+    Hierarchy(Box<Hierarchy<D>>),
     Table(Box<Table<D>>),
 }
 
 impl<D: Domain> Penalty<D> {
+    /// The fastest form of a table, or of none. Only a whole table has the `statistics` of each pair.
+    pub fn new(table: Option<&[f32]>, labels: usize, statistics: bool) -> Penalty<D> {
+        let Some(table) = table else { return Penalty::Potts };
+        match Some(table).filter(|_| !statistics).and_then(|table| Hierarchy::of(table, labels)) {
+            Some(hierarchy) => Penalty::Hierarchy(Box::new(hierarchy)),
+            None => Penalty::Table(Box::new(Table::new(table, labels))),
+        }
+    }
+
     /// Sends a cavity to the edge's second end if `is_forward`, else to its first.
     #[inline(always)]
     pub fn send(&mut self, edge: Edge<D::Float>, is_forward: bool, cavity: &[D::Weights], message: &mut [D::Weights]) {
@@ -66,6 +77,7 @@ impl<D: Domain> Penalty<D> {
                     message[j] = D::plus(floor, D::times(rise, cavity[j]));
                 }
             }
+            Penalty::Hierarchy(hierarchy) => apart!(D::Target, hierarchy.send(edge.cost, cavity, message)),
             Penalty::Table(table) => apart!(D::Target, table.send(edge.cost, is_forward, cavity, message)),
         }
     }
@@ -73,7 +85,7 @@ impl<D: Domain> Penalty<D> {
     /// The counts of pairs so far; none for Potts. Ask often, or small counts are lost beside large ones.
     pub fn pair_counts(&mut self) -> &[f64] {
         match self {
-            Penalty::Potts => &[],
+            Penalty::Potts | Penalty::Hierarchy(_) => &[],
             Penalty::Table(table) => table.pair_counts(),
         }
     }
@@ -91,6 +103,7 @@ impl<D: Domain> Penalty<D> {
                 }
                 sum.sum().first().wide() as f32
             }
+            Penalty::Hierarchy(_) => unreachable!("a round with statistics has a whole table"),
             Penalty::Table(table) => apart!(D::Target, table.expect(edge.cost, [first, second], total, strength)),
         }
     }
@@ -117,7 +130,7 @@ struct Kernel<D: Domain> {
 }
 
 impl<D: Domain> Table<D> {
-    pub fn new(table: &[f32], labels: usize) -> Table<D> {
+    fn new(table: &[f32], labels: usize) -> Table<D> {
         let vectors = labels.div_ceil(D::LANES);
         let zeros = vec![D::all(0.0); labels * vectors];
         let mut penalties = [zeros.clone(), zeros.clone()];

@@ -18,7 +18,7 @@
 //! | `part`, `fine` | What is read of the grid |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
 //! | `tile`, `plan` | A tile's edges; what follows from the settings: kind of number and precision |
-//! | `subproblem`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
+//! | `subproblem`, `edge`, `hierarchy`, `reading` | The passes over a tile's pixels; the messages across one edge, and under groups; what the last pass finds |
 //! | `seam`, `border`, `shortlist` | What tiles publish and why the bound survives it; its bytes as changes, and whole |
 //! | `state` | What a tile keeps |
 //! | `domain`, `vector` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
@@ -31,6 +31,7 @@ mod config;
 mod domain;
 mod edge;
 mod fine;
+mod hierarchy;
 mod inference;
 mod marginals;
 mod output;

@@ -8,7 +8,7 @@
 //! cavities at the tile's edge the messages from both sides are exact, so that minimises the dual over the multiplier.
 
 use crate::domain::Domain;
-use crate::edge::{Edge, Penalty, Table};
+use crate::edge::{Edge, Penalty};
 use crate::plan::{PARTS, Plan, STRIP};
 use crate::reading::{Belief, Reading};
 use crate::tile::{BLOCK, Palette, ReadRow, TakeRow, Tile};
@@ -53,7 +53,7 @@ impl<'a, D: Domain> Subproblem<'a, D> {
             tile,
             vectors,
             live,
-            penalty: tile.penalty.map_or(Penalty::Potts, |table| Penalty::Table(Box::new(Table::new(table, labels)))),
+            penalty: Penalty::new(tile.penalty, labels, statistics),
             edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
             cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
             reading: Reading::new(tile, labels, statistics),

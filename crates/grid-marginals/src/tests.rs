@@ -128,6 +128,60 @@ fn no_round_of_a_grid_is_below_log_z() {
     }
 }
 
+/// The distances between labels that lie at random in up to three levels of groups.
+fn hierarchy(random: &mut Rng, labels: usize) -> Vec<u32> {
+    let (depth, branches) = (random.usize(1..=3), random.u32(2..=5));
+    let paths: Vec<Vec<u32>> = (0..labels).map(|_| (0..depth).map(|_| random.u32(..branches)).collect()).collect();
+    let shared = |a: usize, b: usize| paths[a].iter().zip(&paths[b]).take_while(|(a, b)| a == b).count();
+    let distance = |(a, b)| if a == b { 0 } else { (depth + 1 - shared(a, b)) as u32 };
+    (0..labels * labels).map(|pair| distance((pair / labels, pair % labels))).collect()
+}
+
+/// Every third table has one entry changed, and so is almost a hierarchy.
+#[test]
+fn under_groups_chains_are_exact_and_grids_are_bounded() {
+    for seed in 0..135 {
+        let (random, (scores, costs, temperature)) =
+            (&mut Rng::with_seed(seed), CLIMATES[seed as usize % CLIMATES.len()]);
+        let shape = *random.choice(&[[1, 2, 180], [3, 1, 35], [1, 5, 7], [2, 2, 17], [2, 3, 6]]).unwrap();
+        let mut table = hierarchy(random, shape[2]);
+        if random.u32(..3) == 0 {
+            table[random.usize(..shape[2] * shape[2])] = random.u32(0..=4);
+        }
+        let grid = DenseGrid { penalty: Some(table), ..grid(random, shape, scores, costs / 4) };
+        let (log_z, marginals) = enumerate(&grid, temperature);
+        let config = MarginalsConfig { max_rounds: 30, ..config(temperature, random.u64(1..=3)) };
+        let answer = solve(&grid, config, Isa::best());
+        assert!(answer.bounds.iter().all(|&bound| bound >= log_z), "seed {seed}: {:?} for {log_z}", answer.bounds);
+        assert!(!shape.contains(&1) || distance(&answer.beliefs, marginals) < 1e-6, "seed {seed}");
+        for isa in Isa::available() {
+            assert_eq!(solve(&grid, config, isa).done, answer.done, "seed {seed}");
+        }
+    }
+}
+
+/// A round with statistics uses the whole table.
+#[test]
+fn the_message_under_groups_is_that_of_their_table() {
+    for (seed, labels) in (0..).zip([3, 8, 21, 180]) {
+        let random = &mut Rng::with_seed(seed);
+        let table: Vec<f32> = hierarchy(random, labels).into_iter().map(|distance| distance as f32).collect();
+        let mut numbers = |count: usize, most: f32| (0..count).map(|_| most * random.f32()).collect::<Vec<_>>();
+        let (across, along, scores) = (numbers(5 * 7, 1.0), numbers(6 * 6, 1.0), numbers(5 * 6 * labels, 6.0));
+        let (penalty, palettes) = (Some(&table[..]), &[]);
+        let tile = Tile { height: 5, width: 6, across: &across, along: &along, penalty, skip: None, palettes };
+        let settings = Settings { labels, temperature: 1.0, cost_max: 4.0, tolerance: 1e-3, row_share: 0.5 };
+        let [(dual, beliefs), (whole_dual, whole_beliefs)] = [false, true].map(|statistics| {
+            let (visit, mut beliefs) = (Visit { state: &[], inbox: [None; 4], passes: 4, statistics }, Vec::new());
+            let mut read = |y: usize, row: &mut [f32]| row.copy_from_slice(&scores[y * 6 * labels..][..6 * labels]);
+            let mut take = |_, row: &[f32]| beliefs.extend_from_slice(row);
+            (Inference::new(settings, Isa::best()).run(tile, visit, &mut read, &mut take).dual, beliefs)
+        });
+        assert!((dual - whole_dual).abs() < 1e-4, "{labels} labels: {dual}, against {whole_dual}");
+        assert!(distance(&beliefs, whole_beliefs.into_iter().map(f64::from)) < 1e-5, "{labels} labels");
+    }
+}
+
 #[test]
 fn every_tiling_and_both_kinds_of_number_reach_the_same_beliefs() {
     for seed in 0..12 {

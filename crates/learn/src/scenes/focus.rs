@@ -1,7 +1,7 @@
 //! The part of the annotations that a job trains on, if that is not all of them.
 //!
 //! The model is then that of these squares alone, as if nothing else were annotated. It is cut into the same tiles, and
-//! the other tiles sleep.
+//! the job has those that touch a square.
 
 use std::sync::Arc;
 
@@ -59,11 +59,6 @@ impl Focus {
 }
 
 impl Squares {
-    /// Whether any of them touches a rectangle of a scene.
-    pub(super) fn touch(&self, scene: usize, rect: Rect) -> bool {
-        Square::covering(scene, rect).any(|square| self.all.binary_search(&square).is_ok())
-    }
-
     /// The parts of a rectangle of a scene that are in none of them.
     pub(super) fn gaps_in(&self, scene: usize, rect: Rect) -> impl Iterator<Item = Rect> {
         let others = Square::covering(scene, rect).filter(|square| self.all.binary_search(square).is_err());

@@ -10,14 +10,16 @@ mod sequel;
 mod tests;
 mod tile;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_grid_marginals::{Inference, Settings};
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
-use seamline_model::{InputError, Isa, Needs, Scene, Shape, TileId, Tiling};
+use seamline_model::{InputError, Isa, Needs, Scene, Shape, Side, TileId, Tiling};
 
+use crate::census::Square;
 use crate::config::FEW_LABELS;
 use crate::evidence::{Evidence, needs_of_both};
 use crate::features::Recipe;
@@ -50,6 +52,8 @@ struct Tiles {
     parts: Vec<Part>,
     /// The squares that are trained on, if not all.
     squares: Option<Squares>,
+    /// The job then has only the tiles that touch one. These are their numbers among all tiles, in ascending order.
+    numbers: Option<Vec<u32>>,
     recipe: Recipe,
     layout: Layout,
     evidence: Evidence,
@@ -59,7 +63,7 @@ struct Tiles {
     isa: Isa,
 }
 
-/// A scene with its tiles, which the job numbers from `first`.
+/// A scene with its tiles, which are numbered from `first`.
 struct Part {
     scene: Arc<dyn Scene>,
     index: usize,
@@ -91,9 +95,15 @@ impl Learning {
             tiles = tiles.checked_add(tiling.tiles()).ok_or_else(too_many)?;
         }
 
+        let squares = focus.and_then(Focus::squares);
+        let numbers = squares.map(|squares| {
+            let numbers = squares.all.iter().flat_map(|&square| parts[square.scene as usize].tiles_in(square));
+            Vec::from_iter(BTreeSet::from_iter(numbers))
+        });
+
         let layout = plan.layout(config);
         let evidence = Evidence::new(config, &plan.groups);
-        let trainer = Trainer {
+        let mut trainer = Trainer {
             schedule: config.schedule(),
             form: digest_of_form(&plan.start.recipe),
             parameters: plan.parameters(config, focus),
@@ -101,7 +111,7 @@ impl Learning {
             metric: Box::new(plan.shape.clone()),
             curvatures: layout.curvatures(),
             examples: plan.weighted_examples(config, focus),
-            cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
+            cut_edges: 0,
             keeps_start: plan.keeps_start,
         };
         let turns = config.turns.unwrap_or(1);
@@ -113,7 +123,8 @@ impl Learning {
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
         let tiles = Tiles {
             parts,
-            squares: focus.and_then(Focus::squares).cloned(),
+            squares: squares.cloned(),
+            numbers,
             recipe: plan.start.recipe.clone(),
             layout,
             evidence,
@@ -122,6 +133,7 @@ impl Learning {
             has_palettes,
             isa,
         };
+        trainer.cut_edges = tiles.cut_edges();
         let known_objective = if let Some(&Focus::Nothing { objective }) = focus { Some(objective) } else { None };
         Ok(Learning { tiles, trainer, turns, known_objective })
     }
@@ -136,20 +148,53 @@ impl Learning {
     }
 }
 
+impl Part {
+    /// The numbers of the tiles that touch one of its squares.
+    fn tiles_in(&self, square: Square) -> impl Iterator<Item = u32> {
+        let rect = square.rect(self.scene.extent()).expect("the focus fits the scenes");
+        self.tiling.covering(rect).map(|tile| self.first + tile.0)
+    }
+}
+
 impl Tiles {
     /// The scene that a tile lies in, and its number there.
     fn locate(&self, tile: TileId) -> (&Part, TileId) {
-        let part = &self.parts[self.parts.partition_point(|part| part.first <= tile.0) - 1];
-        (part, TileId(tile.0 - part.first))
+        let number = self.numbers.as_ref().map_or(tile.0, |numbers| numbers[tile.0 as usize]);
+        let part = &self.parts[self.parts.partition_point(|part| part.first <= number) - 1];
+        (part, TileId(number - part.first))
+    }
+
+    /// The job's tile that has this number among all tiles, if it has that one.
+    fn tile_numbered(&self, number: u32) -> Option<TileId> {
+        let place = |numbers: &Vec<u32>| numbers.binary_search(&number).ok().map(|place| place as u32);
+        self.numbers.as_ref().map_or(Some(number), place).map(TileId)
     }
 
     fn count(&self) -> u32 {
-        self.parts.last().map_or(0, |last| last.first + last.tiling.tiles())
+        let all = || self.parts.last().map_or(0, |last| last.first + last.tiling.tiles());
+        self.numbers.as_ref().map_or_else(all, |numbers| numbers.len() as u32)
+    }
+
+    /// A tile's neighbours, each with the side that it is on.
+    fn sides(&self, tile: TileId) -> impl Iterator<Item = (Side, TileId)> {
+        let (part, tile) = self.locate(tile);
+        part.tiling.neighbours(tile).filter_map(|(side, other)| Some((side, self.tile_numbered(part.first + other.0)?)))
     }
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        let (part, tile) = self.locate(tile);
-        part.tiling.neighbours(tile).map(|(_, other)| TileId(part.first + other.0)).collect()
+        self.sides(tile).map(|(_, other)| other).collect()
+    }
+
+    fn cut_edges(&self) -> u64 {
+        if self.numbers.is_none() {
+            return self.parts.iter().map(|part| part.tiling.cut_edges()).sum();
+        }
+        let of_tile = |tile: TileId| {
+            let (part, own) = self.locate(tile);
+            let (rect, sides) = (part.tiling.rect(own), self.sides(tile).filter(|(side, _)| side.is_first()));
+            sides.map(|(side, _)| if side.is_upright() { rect.height } else { rect.width } as u64).sum::<u64>()
+        };
+        (0..self.count()).map(TileId).map(of_tile).sum()
     }
 
     /// The labels that inference sees in a pixel.

@@ -4,8 +4,6 @@
 //! there, and forgets the rest. So each scene is still one model, which no tile ever has finished, but a tile has no
 //! state, and a round's work is a small share of the scenes. journal/tiles-that-take-turns.md has the other designs.
 
-use std::collections::BTreeMap;
-
 use seamline_grid_marginals::{Given, Rim, Shortlist, Start, Tile};
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
@@ -34,29 +32,23 @@ pub struct Rotation {
     /// The side, in tiles, of the squares that share a turn.
     square: u64,
     entries: usize,
-    /// If only some squares are trained on, the turn of each tile that has a part of them.
-    dealt: Option<BTreeMap<TileId, u32>>,
+    /// If only some squares are trained on, the turn of each tile.
+    dealt: Vec<u32>,
 }
 
 impl Rotation {
     pub(super) fn new(job: Tiles, trainer: Trainer, turns: u32) -> Rotation {
         let square = if job.count() / turns >= TILES_FOR_SQUARES { 2 } else { 1 };
         let entries = job.layout.labels.min(ENTRIES_MAX[usize::from(job.largest().0 >= LARGE_TILE)]);
-        let dealt = job.squares.as_ref().map(|squares| deal(&job, squares, turns));
-        let turns = dealt.as_ref().and_then(|dealt| dealt.values().max()).map_or(turns, |last| last + 1);
-        let first_weights = trainer.weights(&[]);
-        Rotation { job, entries, first_weights, descent: Descent { trainer, turns }, square, dealt }
-    }
-
-    /// Whether a tile has no part of the squares that are trained on.
-    fn is_left_out(&self, tile: TileId) -> bool {
-        self.dealt.as_ref().is_some_and(|dealt| !dealt.contains_key(&tile))
+        let dealt = job.squares.as_ref().map_or(Vec::new(), |squares| deal(&job, squares, turns));
+        let turns = dealt.iter().max().map_or(turns, |last| last + 1);
+        Rotation { job, entries, first_weights: trainer.weights(&[]), descent: Descent { trainer, turns }, square, dealt }
     }
 
     /// Each run of as many squares as there are turns has every turn once, from one that a hash picks. So any part of
     /// the scenes has about as much to do in every round, and every round has some of each part.
     fn turn_of(&self, tile: TileId) -> u32 {
-        if let Some(&turn) = self.dealt.as_ref().and_then(|dealt| dealt.get(&tile)) {
+        if let Some(&turn) = self.dealt.get(tile.0 as usize) {
             return turn;
         }
         let (part, tile) = self.job.locate(tile);
@@ -71,7 +63,7 @@ impl Rotation {
     /// How many passes a tile makes in a round, or `None` if it is not its turn.
     fn passes(&self, turn: &Turn<'_, Self>) -> Option<u32> {
         let passes = match self.descent.phase(turn.round) {
-            _ if turn.record.note || self.is_left_out(turn.tile) => None,
+            _ if turn.record.note => None,
             Phase::Turn(number) => (number == self.turn_of(turn.tile)).then_some(PASSES),
             Phase::Closing => Some(CLOSING_PASSES),
         };
@@ -106,17 +98,18 @@ impl Rotation {
 
 /// Deals the squares to the turns in the order of their lots. The tiles of a square share its turn, and with it the block
 /// of a file that they decode.
-fn deal(job: &Tiles, squares: &Squares, turns: u32) -> BTreeMap<TileId, u32> {
+fn deal(job: &Tiles, squares: &Squares, turns: u32) -> Vec<u32> {
     let mut squares = squares.all.clone();
     squares.sort_unstable_by_key(|square| (square.lot(), *square));
-    let mut dealt = BTreeMap::new();
-    for (square, turn) in squares.into_iter().zip((0..turns).cycle()) {
+    let (mut dealt, mut turn) = (vec![None; job.count() as usize], 0);
+    for square in squares {
         let part = &job.parts[square.scene as usize];
-        for tile in part.tiling.covering(square.rect(part.scene.extent()).expect("the focus fits the scenes")) {
-            dealt.entry(TileId(part.first + tile.0)).or_insert(turn);
-        }
+        let tiles = part.tiles_in(square).filter_map(|number| job.tile_numbered(number));
+        let new: Vec<_> = tiles.filter(|tile| dealt[tile.0 as usize].is_none()).collect();
+        new.iter().for_each(|tile| dealt[tile.0 as usize] = Some(turn));
+        turn = (turn + u32::from(!new.is_empty())) % turns;
     }
-    dealt
+    dealt.into_iter().map(|turn| turn.expect("each tile touches a square")).collect()
 }
 
 impl Algorithm for Rotation {
@@ -151,14 +144,13 @@ impl Algorithm for Rotation {
         match self.passes(&turn) {
             Some(passes) => Effort::Awake { micros: 1000 * (8 + passes), reads: true },
             None if turn.round == 0 || turn.tile.0 == 0 => Effort::Awake { micros: 10, reads: false },
-            None if turn.record.note || self.is_left_out(turn.tile) => Effort::Asleep,
+            None if turn.record.note => Effort::Asleep,
             None => Effort::Waiting,
         }
     }
 
     fn expect(&self, tile: TileId, round: Round) {
-        let waits = matches!(self.descent.phase(round), Phase::Turn(number) if number != self.turn_of(tile));
-        if !waits && !self.is_left_out(tile) {
+        if !matches!(self.descent.phase(round), Phase::Turn(number) if number != self.turn_of(tile)) {
             let (part, tile) = self.job.locate(tile);
             part.scene.expect(part.tiling.rect(tile).grown(self.job.recipe.margin() as u64, part.scene.extent()));
         }
@@ -168,11 +160,10 @@ impl Algorithm for Rotation {
         let passes = self.passes(&turn);
         if passes.is_none() && turn.round > 0 && turn.tile.0 > 0 {
             // A tile that slept would not be asked at its turn, unless the weights had changed.
-            let is_done = turn.record.note || self.is_left_out(turn.tile);
-            return Ok((!is_done).then(|| Step::<Self> { record: turn.record, ..Default::default() }));
+            return Ok((!turn.record.note).then(|| Step::<Self> { record: turn.record, ..Default::default() }));
         }
         let (part, tile) = self.job.locate(turn.tile);
-        let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();
+        let sides: Vec<Side> = self.job.sides(turn.tile).map(|(side, _)| side).collect();
         let weights =
             if turn.directive.0.is_empty() { self.first_weights.clone() } else { decode_weights(&turn.directive.0) };
         let mut record = Record { output: Trainer::output(turn.tile, &weights), ..turn.record };

@@ -24,7 +24,7 @@ pub fn advance(job: &Learning, turn: Turn<'_, Learning>, passes: u32) -> Result<
     }
     let (part, tile) = job.tiles.locate(turn.tile);
     let weights = job.trainer.weights(&turn.directive);
-    let sides: Vec<Side> = part.tiling.neighbours(tile).map(|(side, _)| side).collect();
+    let sides: Vec<Side> = job.tiles.sides(turn.tile).map(|(side, _)| side).collect();
     let output = Trainer::output(turn.tile, &weights);
     let Some(example) = Example::read(&job.tiles, part, part.tiling.rect(tile))? else {
         let record = Record { borders: vec![Default::default(); sides.len()], note: (), output };
@@ -72,9 +72,6 @@ pub struct Example<'a> {
 impl<'a> Example<'a> {
     /// `None` if no pixel there is near an annotation.
     pub fn read(job: &'a Tiles, part: &Part, rect: Rect) -> Result<Option<Example<'a>>, InputError> {
-        if job.squares.as_ref().is_some_and(|squares| !squares.touch(part.index, rect)) {
-            return Ok(None);
-        }
         let scene = &*part.scene;
         let mut annotations = Annotations::read(scene, rect, &job.evidence.allowed_classes)?;
         let around = rect.grown(1, scene.extent());

@@ -50,7 +50,8 @@ impl<D: Domain> Hierarchy<D> {
         for (level, &distance) in distances.iter().enumerate().take(top).skip(1) {
             // A group goes by its first label.
             let rows = || table.chunks_exact(labels);
-            let firsts: Vec<usize> = rows().map(|row| row.iter().position(|&it| it <= distance)).collect::<Option<_>>()?;
+            let firsts: Vec<usize> =
+                rows().map(|row| row.iter().position(|&it| it <= distance)).collect::<Option<_>>()?;
             let fits = |(row, own): (&[f32], &usize)| {
                 row.iter().zip(&firsts).all(|(&penalty, other)| (penalty <= distance) == (own == other))
             };

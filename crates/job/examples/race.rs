@@ -20,7 +20,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
     let scenes = SceneSource::describe(scenes, &Default::default(), Default::default())?.open()?;
     let census = seamline_learn::Census::take(&scenes, &config, &[], &[], &seamline_learn::OneThread)?;
-    let (plan, focus, _) = Plan::survey((&scenes, &census), &config, &[], None, false, &seamline_learn::OneThread, Isa::best())?;
+    let (plan, focus, _) =
+        Plan::survey((&scenes, &census), &config, &[], None, false, &seamline_learn::OneThread, Isa::best())?;
     let program = Learning::new(scenes, (&plan, focus.as_ref()), &config, Isa::best())?;
     let tolerance = if is_blended { 0.0 } else { setting.parse()? };
     let nested = Wrapped(Nested { program: &program, tolerance, keeps_messages: method == "nested-warm" });

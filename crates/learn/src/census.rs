@@ -47,7 +47,8 @@ impl Square {
 
     /// Those that touch a rectangle of a scene.
     pub(crate) fn covering(scene: usize, rect: Rect) -> impl Iterator<Item = Square> {
-        let numbers = |first: u64, end: u64| ((first + SHIFT) / SIDE as u64) as u32..(end + SHIFT).div_ceil(SIDE as u64) as u32;
+        let numbers =
+            |first: u64, end: u64| ((first + SHIFT) / SIDE as u64) as u32..(end + SHIFT).div_ceil(SIDE as u64) as u32;
         numbers(rect.top, rect.bottom()).flat_map(move |row| {
             numbers(rect.left, rect.right()).map(move |column| Square { scene: scene as u32, row, column })
         })
@@ -190,13 +191,15 @@ impl Census {
             let counted = Square::covering(scene, strip).filter_map(|square| {
                 let seed = mix(name ^ square.place_hash());
                 let (left, width) = square.rect(strip).map(|rect| ((rect.left - strip.left) as usize, rect.width))?;
-                let (tally, counts) = tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
+                let (tally, counts) =
+                    tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
                 let entry = Entry { square, pixels: tally.pixels as u16, account: seed as u16 };
                 (tally.pixels > 0).then_some((entry, tally, counts))
             });
             Ok::<_, InputError>(counted.collect::<Vec<_>>())
         };
-        let strips: Vec<_> = (0..scenes.len()).flat_map(|at| strips(scenes[at].extent()).map(move |it| (at, it))).collect();
+        let strips: Vec<_> =
+            (0..scenes.len()).flat_map(|at| strips(scenes[at].extent()).map(move |it| (at, it))).collect();
         workers::for_each(workers, &strips, count, |&(scene, _), counted| {
             for (entry, tally, counts) in counted {
                 for ((total, richest), count) in census.class_pixels.iter_mut().zip(&mut census.richest).zip(counts) {
@@ -232,7 +235,8 @@ impl Census {
 
     /// How these annotations differ from those of an earlier ledger.
     pub fn changes_since(&self, earlier: &Ledger) -> Changes {
-        let mut squares_of: BTreeMap<u16, Vec<Entry>> = earlier.0.keys().map(|&account| (account, Vec::new())).collect();
+        let mut squares_of: BTreeMap<u16, Vec<Entry>> =
+            earlier.0.keys().map(|&account| (account, Vec::new())).collect();
         self.entries.iter().for_each(|&entry| squares_of.entry(entry.account).or_default().push(entry));
         let mut changes = Changes::default();
         for (account, squares) in squares_of {

@@ -25,8 +25,8 @@ const LONG_LAG: Round = 12;
 
 /// Tiles take turns so that a round has about so many annotated pixels.
 const PIXELS_IN_A_TURN: u64 = 200_000;
-/// With few labels and with many, more annotated pixels than this are sampled. See journal/learning-from-a-sample.md.
-const SAMPLE_PIXELS: [u64; 2] = [TURNS_MAX as u64 * PIXELS_IN_A_TURN; 2];
+/// More annotated pixels than fill all turns are sampled. See journal/learning-from-a-sample.md.
+const SAMPLE_PIXELS: u64 = TURNS_MAX as u64 * PIXELS_IN_A_TURN;
 /// With few labels, and with many, that pays from so many turns on.
 const TURNS_MIN: [u32; 2] = [8, 2];
 /// No step from a sample of the tiles reaches a tighter tolerance.
@@ -143,8 +143,7 @@ impl LearnConfig {
 
     /// How many of so many annotated pixels are trained on, if not all.
     pub(crate) fn sample_of(&self, pixels: u64) -> Option<u64> {
-        let most = std::env::var("BUDGET").map_or(SAMPLE_PIXELS[usize::from(self.labels > FEW_LABELS)], |it| it.parse().unwrap());
-        (pixels > most && self.turns.is_none() && !self.needs_all_tiles()).then_some(most)
+        (pixels > SAMPLE_PIXELS && self.turns.is_none() && !self.needs_all_tiles()).then_some(SAMPLE_PIXELS)
     }
 
     fn needs_all_tiles(&self) -> bool {

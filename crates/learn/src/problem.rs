@@ -37,7 +37,8 @@ impl Problem {
     pub fn of(class_pixels: &[u64], config: &LearnConfig, groups: &[Vec<Label>]) -> Problem {
         let is_annotated = |annotation: usize| class_pixels.get(annotation).is_some_and(|&pixels| pixels > 0);
         let class = |label: usize| {
-            let is_in = |&group: &usize| groups[group].contains(&(label as Label)) && is_annotated(config.labels + group);
+            let is_in =
+                |&group: &usize| groups[group].contains(&(label as Label)) && is_annotated(config.labels + group);
             let (own, its_groups) = (is_annotated(label), Vec::from_iter((0..groups.len()).filter(is_in)));
             let cost = config.class_cost(label).to_le_bytes();
             (own || !its_groups.is_empty()).then(|| Digest::of(&cost, format!("{own}{its_groups:?}").as_bytes()))

@@ -8,7 +8,9 @@
 
 use std::sync::Arc;
 
-use seamline_learn::{Census, Choice, Earlier, Focus, Gate, LearnConfig, Ledger, Plan, Probes, Problem, Recipe, Warm, Weights};
+use seamline_learn::{
+    Census, Choice, Earlier, Focus, Gate, LearnConfig, Ledger, Plan, Probes, Problem, Recipe, Warm, Weights,
+};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Scene};
 use seamline_raster::Legend;
@@ -143,13 +145,17 @@ impl Night<'_> {
             && let Some(Warm { weights, .. }) = last.warm(&problem, config)
             && last.record.probes.hold_in(&unfiltered, &self.threads)?
         {
-            let renumbered = (last.numbers != in_order).then(|| Census::take(self.opened, config, &groups, &last.numbers, &self.threads));
+            let renumbered = (last.numbers != in_order)
+                .then(|| Census::take(self.opened, config, &groups, &last.numbers, &self.threads));
             let changes = renumbered.transpose()?.as_ref().unwrap_or(&census).changes_since(&last.record.ledger);
             if let Some(earlier) = last.earlier(&problem, config) {
                 let source = self.source_of(last);
                 let scenes = source.open_for_learning()?;
-                if let Some((plan, focus)) = earlier.continued(&scenes, (&census, &changes), config, &groups, &self.threads, isa)? {
-                    let record = record(Some(last), earlier.changed_pixels + changes.pixels(), last.record.probes.clone());
+                if let Some((plan, focus)) =
+                    earlier.continued(&scenes, (&census, &changes), config, &groups, &self.threads, isa)?
+                {
+                    let record =
+                        record(Some(last), earlier.changed_pixels + changes.pixels(), last.record.probes.clone());
                     return Ok(Outset { source, plan, focus: Some(focus), gate: earlier.gate, record });
                 }
             }
@@ -159,7 +165,8 @@ impl Night<'_> {
         let probes = Probes::take(&unfiltered, &census, &self.threads)?;
         let source = self.source.filtered_if_better(&census, &self.threads)?;
         let (scenes, holds_scores) = (source.open_for_learning()?, self.reading.map.scores.is_some());
-        let (plan, focus, gate) = Plan::survey((&scenes, &census), config, &groups, warm.as_ref(), holds_scores, &self.threads, isa)?;
+        let (plan, focus, gate) =
+            Plan::survey((&scenes, &census), config, &groups, warm.as_ref(), holds_scores, &self.threads, isa)?;
         let record = record(last.as_ref().filter(|_| plan.is_warm()), 0, probes.into());
         Ok(Outset { source, plan, focus, gate, record })
     }
@@ -176,7 +183,8 @@ impl Night<'_> {
         Plan::check_start(&file.weights, &*self.opened[0], self.config)?;
         // A network's bands have the order of the classes.
         let is_in_order = numbers.iter().enumerate().all(|(new, old)| *old == Some(new));
-        let is_alike = file.scores.map(|it| it.kind) == self.reading.map.scores && (is_in_order || file.scores.is_none());
+        let is_alike =
+            file.scores.map(|it| it.kind) == self.reading.map.scores && (is_in_order || file.scores.is_none());
         let both = Record::deserialize(&origin.0["data"]).ok().zip(Data::deserialize(&origin.0["data"]).ok());
         Ok(both.filter(|_| is_alike).map(|(record, data)| LastNight { file, origin, record, data, numbers }))
     }

@@ -189,13 +189,7 @@ impl Layer {
             transposed.extend(self.weights.chunks_exact(self.lanes).take(self.inputs).map(|row| row[lane]));
         }
         let mut back = vec![0.0; BATCH * self.inputs];
-        multiply(
-            isa,
-            Strided { values: slopes, steps: (self.lanes, 1) },
-            &transposed,
-            self.inputs,
-            &mut back,
-        );
+        multiply(isa, Strided { values: slopes, steps: (self.lanes, 1) }, &transposed, self.inputs, &mut back);
         back
     }
 
@@ -205,15 +199,18 @@ impl Layer {
         multiply(isa, Strided { values: batch, steps: (1, self.inputs) }, slopes, self.lanes, of_weights);
         multiply(isa, Strided { values: &[1.0], steps: (0, 0) }, slopes, self.lanes, of_biases);
         let [means, squares] = &mut self.moments;
-        isa.run(#[inline(always)] || {
-        for (((weight, sum), mean), square) in self.weights.iter_mut().zip(gradient).zip(means).zip(squares) {
-            // The small constants keep the numbers of a dead unit from becoming subnormal, which is very slow.
-            let slope = sum / BATCH as f32 + decay * *weight + 1e-12;
-            *mean += 0.1 * (slope - *mean);
-            *square += 0.01 * (slope * slope + 1e-12 - *square);
-            *weight -= rate * *mean / square.sqrt();
-        }
-});
+        isa.run(
+            #[inline(always)]
+            || {
+                for (((weight, sum), mean), square) in self.weights.iter_mut().zip(gradient).zip(means).zip(squares) {
+                    // The small constants keep the numbers of a dead unit from becoming subnormal, which is very slow.
+                    let slope = sum / BATCH as f32 + decay * *weight + 1e-12;
+                    *mean += 0.1 * (slope - *mean);
+                    *square += 0.01 * (slope * slope + 1e-12 - *square);
+                    *weight -= rate * *mean / square.sqrt();
+                }
+            },
+        );
     }
 
     fn functions(&self, outputs: usize) -> Vec<Linear> {

@@ -106,7 +106,8 @@ fn points(sample: &Sample<'_>, projection: &Projection, holds_scores: bool) -> R
         Ok::<_, InputError>([of_cells, of_pixels])
     };
     let windows: Vec<_> = sample.windows(COLOURS).collect();
-    let runs: Vec<_> = windows.chunk_by(|a, b| a.index == b.index).flat_map(|it| it.chunks(WINDOWS_IN_A_TASK)).collect();
+    let runs: Vec<_> =
+        windows.chunk_by(|a, b| a.index == b.index).flat_map(|it| it.chunks(WINDOWS_IN_A_TASK)).collect();
     let mut points = [Vec::new(), Vec::new()];
     workers::for_each(sample.workers, &runs, of_run, |_, parts| {
         points.iter_mut().zip(parts).for_each(|(points, part)| points.extend(part));

@@ -9,8 +9,8 @@ use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
 use seamline_model::{Effort, InputError, Needs, Record, Round, Side, TileId, Tiling};
 
-use super::{Squares, Tiles};
 use super::tile::Example;
+use super::{Squares, Tiles};
 use crate::training::{Descent, Phase, Trainer, decode_weights};
 
 /// The most labels that the cavity of a cut edge keeps, in small tiles and in large ones, whose seams matter less.
@@ -42,7 +42,14 @@ impl Rotation {
         let entries = job.layout.labels.min(ENTRIES_MAX[usize::from(job.largest().0 >= LARGE_TILE)]);
         let dealt = job.squares.as_ref().map_or(Vec::new(), |squares| deal(&job, squares, turns));
         let turns = dealt.iter().max().map_or(turns, |last| last + 1);
-        Rotation { job, entries, first_weights: trainer.weights(&[]), descent: Descent { trainer, turns }, square, dealt }
+        Rotation {
+            job,
+            entries,
+            first_weights: trainer.weights(&[]),
+            descent: Descent { trainer, turns },
+            square,
+            dealt,
+        }
     }
 
     /// Each run of as many squares as there are turns has every turn once, from one that a hash picks. So any part of

@@ -29,7 +29,7 @@ const USUAL_PIXELS: u64 = 32 * (SIDE * SIDE) as u64;
 /// About so many pixels of each set of squares are looked at.
 const EXAMPLES: usize = 1 << 15;
 /// The curvature that each unchanged pixel is taken to give each weight.
-const STIFFNESS: f64 = 0.1;
+const STIFFNESS: f64 = 0.3;
 /// Fewer pixels than this never ask for a fresh start.
 const PIXELS_MIN: u64 = 64;
 /// A miss is *sure* if it is by more than the least lead of all but one in so many of the runs that are right.
@@ -138,8 +138,7 @@ impl Earlier {
 
         // Nothing says which of the squares' pixels are the new ones, so each counts as a part of one.
         let news = (changes.added.pixels + changes.corrected.pixels) as f64 / census.pixels() as f64;
-        let stiffness = std::env::var("STIFF").map_or(STIFFNESS, |it| it.parse().unwrap());
-        let ridge = stiffness * Evidence::new(config, groups).examples(&sample.counts) / news;
+        let ridge = STIFFNESS * Evidence::new(config, groups).examples(&sample.counts) / news;
         usual.append(examples);
         let plan = Plan { keeps_start: false, shape: LossShape::of(&usual, config.labels, isa), ..kept.0 };
         let squares = Squares { all: squares, class_pixels: sample.counts };

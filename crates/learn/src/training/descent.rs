@@ -91,9 +91,8 @@ impl Descent {
         let promised = now.gradient * now.gradient / 2.0;
         let gain = earlier.map_or(f64::INFINITY, |earlier| earlier.objective - now.objective);
         let is_noise = earlier.is_some() && 2.0 * promised * f64::from(self.turns) <= turn_gradient_square;
-        let is_level = gain >= -tolerance
-            && (gain < GAIN_MIN * tolerance || is_noise)
-            && promised <= now.objective.max(tolerance);
+        let is_level =
+            gain >= -tolerance && (gain < GAIN_MIN * tolerance || is_noise) && promised <= now.objective.max(tolerance);
         now.disagreement <= tolerance && (promised <= PROMISE_MAX * tolerance || is_level || self.trainer.keeps_start)
     }
 }

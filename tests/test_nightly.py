@@ -8,11 +8,14 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pyogrio.raw
 import pytest
 import rasterio
+import shapely
 
 import jobs
 from seamline import _nightly
+from seamline._review import Review
 
 CODES = np.uint8([11, 41, 42])
 ONE_CLASS_MISSING = CODES[[0, 1, 1]]
@@ -131,7 +134,9 @@ def test_learning_starts_from_last_nights_weights(team):
     learn = ["learn", team.folder / "train", "--legend", team.folder / "legend.json", "-o", team.folder / "w.json", "--json"]
     warm = jobs.events_of(jobs.succeed(*learn, "--weights", team.current / "weights.json"))[-1]
     cold = jobs.events_of(jobs.succeed(*learn))[-1]
-    assert team.publish()["learn"]["digest"] == warm["digest"] != cold["digest"]
+    learned = team.publish()["learn"]
+    assert learned["digest"] == warm["digest"] and learned["round"] == warm["round"] < cold["round"]
+    assert json.loads((team.current / "learned.json").read_text())["made_from"]["data"]["warm_start"] == cold["digest"]
 
 
 def test_better_weights_are_kept(team):
@@ -256,6 +261,36 @@ def test_a_map_in_pieces_can_be_read_through_the_link(team, ending):
     team.publish("--format", ending)
     scores = jobs.succeed("evaluate", team.current / f"map.{ending}", team.folder / "mosaic/annotations.tif", "--json")
     assert json.loads(scores)["accuracy"] > 0.95
+
+
+def test_the_packages_command_reports_changes_and_refuses_too_many(team):
+    def night(*flags):
+        inputs = "--train train --held-out held-out --legend legend.json --mosaic mosaic/features.tif --guide mosaic/guide.tif"
+        command = [sys.executable, "-m", "seamline", "nightly", "nights", *inputs.split(), *flags]
+        process = subprocess.run(command, cwd=team.folder, capture_output=True, text=True, timeout=900)
+        return process, json.loads((max(team.folder.glob("nights/*Z")) / "report.json").read_text())["changes"]
+
+    assert team.publish("--max-change", "0")["changes"] == {"pixels": 0, "share": 0, "places": []}
+    last_night, before = team.current.resolve(), read_band(team.current / "map.tif")
+    write_scene(team.folder / "mosaic", 14)
+    process, changes = night("--max-change", "0.1")
+    assert process.returncode == 1 and "--max-change is 0.1" in process.stderr and team.current.resolve() == last_night
+    changed = (read_band(max(team.folder.glob("nights/*Z")) / "map.tif") != before).sum()
+    assert (changes["pixels"], changes["share"], changes["places"][0]["changed_pixels"]) == (changed, changed / before.size, changed)
+
+
+def test_the_places_to_review_are_those_with_most_doubts_and_changes(tmp_path):
+    earlier, confidence = np.ones((1, 300, 2100), np.uint8), np.ones((1, 300, 2100), np.float32)
+    labels = earlier.copy()
+    labels[0, 290:, 2090:], confidence[0, :20, 300:320] = 2, 0.5
+    for name, values in ("earlier", earlier), ("labels", labels), ("confidence", confidence), ("other", labels[:, 1:]):
+        write_raster(tmp_path / f"{name}.tif", values)
+    review = Review.of(tmp_path / "labels.tif", tmp_path / "confidence.tif", tmp_path / "earlier.tif")
+    (tmp_path / "review.geojson").write_text(json.dumps(review.layer(review.doubts(5))))
+    about, _, shapes, fields = pyogrio.raw.read(tmp_path / "review.geojson")
+    assert about["crs"] == "EPSG:32617" and shapely.from_wkb(shapes[1]).bounds == (502_048, 3_999_700, 502_100, 3_999_744)
+    assert np.transpose(fields).tolist() == [[1, 0, 256, 200, 0], [2, 256, 2048, 0, 100]]
+    assert Review.of(tmp_path / "labels.tif", tmp_path / "confidence.tif", tmp_path / "other.tif").changes(5) is None
 
 
 def test_two_nights_do_not_overlap(team):

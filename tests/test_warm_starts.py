@@ -1,4 +1,4 @@
-"""A warm start may change how soon a job ends, but not what it minimises, nor how good its weights are."""
+"""A warm start may change how soon a job ends, but not how good its weights are. test_next_night.py has small changes."""
 import json
 
 import numpy as np

@@ -289,3 +289,77 @@ fn tally<'a>(rows: impl Iterator<Item = &'a [Label]>, keys: &[Label; 256], seed:
     }
     (tally, counts)
 }
+
+#[cfg(test)]
+mod tests {
+    use seamline_model::{Image, Pixels};
+
+    use super::*;
+    use crate::OneThread;
+
+    const HEIGHT: usize = 200;
+    const WIDTH: usize = 4200;
+
+    struct Drawn(Vec<Label>);
+
+    impl Image for Drawn {
+        fn name(&self) -> &str {
+            "drawn"
+        }
+
+        fn extent(&self) -> Rect {
+            Rect { top: 0, left: 0, height: HEIGHT, width: WIDTH }
+        }
+
+        fn bands(&self) -> usize {
+            1
+        }
+
+        fn read(&self, _: Rect, _: &mut Pixels) -> Result<(), InputError> {
+            panic!("a census reads no features")
+        }
+    }
+
+    impl Scene for Drawn {
+        fn annotations(&self, rect: Rect, labels: &mut [Label]) -> Result<(), InputError> {
+            for (y, row) in (rect.top as usize..).zip(labels.chunks_exact_mut(rect.width)) {
+                row.copy_from_slice(&self.0[y * WIDTH + rect.left as usize..][..rect.width]);
+            }
+            Ok(())
+        }
+    }
+
+    fn census(labels: &[Label]) -> Census {
+        let config = LearnConfig { labels: 4, ..LearnConfig::default() };
+        Census::take(&[Arc::new(Drawn(labels.to_vec()))], &config, &[], &[], &OneThread).unwrap()
+    }
+
+    #[test]
+    fn a_ledger_shows_where_and_how_much_annotations_have_changed() {
+        let earlier: Vec<Label> = (0..HEIGHT * WIDTH).map(|at| (mix(at as u64 / 20) % 3) as Label).collect();
+        let before = census(&earlier);
+        assert_eq!((before.pixels(), before.changes_since(&before.ledger).pixels()), ((HEIGHT * WIDTH) as u64, 0));
+        for seed in 0..12 {
+            let (side, below) =
+                ([1, 9, 60][seed % 3], |salt: usize, end: usize| mix((2 * seed + salt) as u64) % end as u64);
+            let rect = Rect { top: below(0, HEIGHT - side), left: below(1, WIDTH - side), height: side, width: side };
+            let painted = |label: Label| {
+                let mut labels = earlier.clone();
+                (rect.top..rect.bottom())
+                    .for_each(|y| labels[y as usize * WIDTH + rect.left as usize..][..side].fill(label));
+                census(&labels)
+            };
+            let has_all = |change: &Change| {
+                Square::covering(0, rect).all(|it| change.squares.iter().any(|entry| entry.square == it))
+            };
+            let (area, fewer, corrected) = (rect.area() as u64, painted(UNLABELED), painted(3));
+            let (removal, addition) = (fewer.changes_since(&before.ledger), before.changes_since(&fewer.ledger));
+            assert_eq!((removal.removed, addition.added.pixels, addition.pixels()), (area, area, area), "seed {seed}");
+            let correction = corrected.changes_since(&before.ledger).corrected;
+            assert!((area / 5..=3 * area).contains(&correction.pixels), "seed {seed}: {correction:?} for {area}");
+            assert!(has_all(&addition.added) && has_all(&correction), "seed {seed}");
+            assert!(side > 1 || fewer.draw(100_000) == before.draw(100_000), "seed {seed}");
+            assert!(corrected.draw_with_every_class(1).iter().any(|it| it.rect(rect).is_some()), "seed {seed}");
+        }
+    }
+}

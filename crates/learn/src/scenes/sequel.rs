@@ -126,10 +126,11 @@ impl Earlier {
             let own = (change.squares.len() < changed.len()).then(|| census::draw(&change.squares, TRAINED_PIXELS_MAX));
             let own = own.map(|squares| look(&squares)).transpose()?;
             let (sample, examples) = own.as_ref().map_or((&sample, &examples), |(sample, examples)| (sample, examples));
-            // Weights have learned from the very pixels that were corrected, so there any miss counts.
-            let margin = if is_new { usual_record.sure_lead() } else { 0.0 };
+            // Weights have learned from the very pixels that were corrected, so there any miss counts. The number of
+            // those pixels is an estimate, which is twice too high in one square of twenty-five.
+            let (margin, share) = if is_new { (usual_record.sure_lead(), 0.5) } else { (0.0, 0.25) };
             let excess = record(examples).misses(margin) - usual_record.misses(margin);
-            let is_contradicted = 2.0 * excess * census::pixels_of(&change.squares) as f64 > change.pixels as f64;
+            let is_contradicted = excess * census::pixels_of(&change.squares) as f64 > share * change.pixels as f64;
             Ok::<_, InputError>(is_contradicted || (is_new && self.is_mostly_unfamiliar(sample, isa)?))
         };
         if asks_for_more(&changes.corrected, false)? || asks_for_more(&changes.added, true)? {

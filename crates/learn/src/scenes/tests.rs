@@ -259,6 +259,25 @@ fn what_sleeping_tiles_have_left_on_their_seams_joins_a_scene_into_one_model() {
     assert!((objectives[1] - objectives[0]).abs() < 0.05 * objectives[0], "{objectives:?}");
 }
 
+/// The weights stay as they are. Tiles of 40 pixels straddle the squares, and one of 300 holds them all.
+#[test]
+fn the_squares_of_a_sample_are_one_model_in_any_tiles() {
+    let scenes = open("scenes:2x130x200,labels=3,bands=2,noise=250,unlabeled=0");
+    let all = [(0, 0, 1), (0, 1, 1), (1, 0, 0)].map(|(scene, row, column)| Square { scene, row, column }).to_vec();
+    let config = LearnConfig { windows: Some(0), max_rounds: 64, ..config(300, 0.01) };
+    let plan = Plan { keeps_start: true, ..survey(&scenes, &config, &[], Isa::best()) };
+    let focus = Focus::Sample(Squares { all, class_pixels: vec![6912; 3] });
+    let ends = [(300, 1), (40, 1), (40, 64), (16, 2)].map(|(tile, turns)| {
+        let config = LearnConfig { tile: Some(tile), turns: Some(turns), ..config.clone() };
+        let program =
+            Learning::new(scenes.clone(), (&plan, Some(&focus)), &config, Isa::best()).unwrap().into_program();
+        let done = ending(&Lockstep::run(&*program).unwrap());
+        (program.tiles(), done["objective"].as_f64().unwrap() - done["disagreement"].as_f64().unwrap())
+    });
+    assert_eq!(ends.map(|(tiles, _)| tiles), [2, 20, 20, 88]);
+    assert!(ends.iter().all(|(_, objective)| (objective - ends[0].1).abs() < 0.05 * ends[0].1), "{ends:?}");
+}
+
 #[test]
 fn no_instruction_set_changes_a_bit_of_a_job_in_turns() {
     let config = LearnConfig { labels: 40, turns: Some(2), max_rounds: 8, ..config(23, 0.01) };

@@ -1,0 +1,41 @@
+# Learning from a sample
+<!-- Marginals and learning on grids: How twelve scenes of 5,000 x 5,000 are learned in minutes, and when such a job has converged -->
+
+**The problem.** Twelve scenes of 5,000 x 5,000 pixels with `--scores` took 192 s to reach round 1 with five classes, and had not reached it after 280 s with 180. The start hashed every pixel, and read every annotated one twice on one thread to decide on the filter. Each cycle of training then visited all 300 million pixels twice. A night came to about 60 and 240 core-minutes. With 180 classes even scenes of 512 x 512 converged only in round 324, beyond the default limit.
+
+The scenes here hold the test data's U-Net on views of Dubai, as bytes in Zarr chunks of 512, with the data set's masks. The 180 classes are made-up subclasses. Large scenes repeat 18 sheets of 1,024 pixels, and two other sheets are held out, which overlap them. All times are single runs, in CPU seconds of a machine with two to three runnable threads for each core. A quiet one is faster, but I did not measure by how much.
+
+## The sample
+A *census* reads the annotations once and no features. Beyond 12.8 million annotated pixels, which is what 64 turns hold, squares of 128 pixels are drawn by a hash of their place. Each class's richest square is added. The start takes its windows from those squares, four in each, and reads them on threads.
+
+| Question | Options | Choice |
+|---|---|---|
+| What is sampled? | More turns, so that each cycle sees new tiles; or one fixed set | A fixed set. The objective is then still a finite sum, whose closing round can find a small gradient. With new tiles, a neighbour would never have been awake either, so the seams gain nothing |
+| Is a scene still one model? | | Yes, that of the drawn squares, as if nothing else were annotated. Seams join the tiles within a square and between squares that touch. At 4% few do touch, so most of a large scene is no part of training. `--turns 64` trains on all of it |
+| Where do squares lie? | On the mesh of 128; or shifted by 64 | Shifted, and those in the middle of a block of 256 are drawn first. On the mesh every square touches a block's corner, so its features' margin needs four of the filter's blocks. That start had taken 111 s without reaching round 1, and the shifted one, with its windows together, took 84 |
+| The other tiles | Asleep; or no part of the job | No part. Asleep, 75,000 tiles were each counted for an output of 224 kB, and the job was refused for lack of 87 GiB of disk |
+| Make a tile's features once? | | No. The sample's features take 14 GB as floats with five classes, and each is used only two to four times |
+
+## When 180 classes have converged
+The job of 512 x 512 had these closing rounds. The tolerance is 0.01.
+
+| Round | Objective | Gradient | A turn's gradient, about | Disagreement |
+|---|---|---|---|---|
+| 64 | 0.424 | 0.25 | 1.05 | 0.028 |
+| 129 | 0.398 | 0.19 | 1.0 | 0.015 |
+| 194 | 0.382 | 0.16 | 0.7 | 0.006 |
+| 259 | 0.375 | 0.15 | 0.75 | 0.002 |
+| 324 | 0.374 | 0.15 | 0.8 | 0.002 |
+
+Two things held it up. The beliefs needed 16 passes, which only the third cycle had. Passes are cheap beside 311 features, so jobs with palettes now go from 4 to 16 and 32.
+
+And the gradient never became small: the job ended only since its rate had been halved four times. With 15 turns, the closing gradient's standard error is a turn's over 3.9, so from round 64 on it was within that. Other annotations would pull as hard elsewhere. From the second cycle on, that now counts as settled. This is a weaker rule, and not a better optimiser, so it has to be judged on held-out ground.
+
+## Figures
+FIGURES
+
+## What is left
+- The start still runs in the client. Half of it is the perceptron's nine trials and its final members, so 24 workers do not shorten a night sixteenfold. I did not time a cluster.
+- Windows and squares of a large job are drawn by a hash, but the runs and batches within them by their count. So two fresh starts still differ after a change of one pixel. [A warm night](a-night-builds-on-the-last.md) does not.
+- A cluster that cannot read the scenes is sent all of them, and not only the squares.
+- The sample's accuracy is unchecked on large scenes that do not repeat. The test data has none.

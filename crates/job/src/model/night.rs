@@ -2,7 +2,7 @@
 //!
 //! | Since the earlier weights | The job |
 //! |---|---|
-//! | No file has a new version, or no annotation has changed | Keeps them, if they had converged. Otherwise it starts from them |
+//! | No annotation has changed | Keeps them, if they had converged. Otherwise it starts from them |
 //! | Some annotations have changed | [Builds on them](Earlier::continued), unless the changes ask for more |
 //! | The settings, the annotated classes or the features have changed, or there are no earlier weights | Starts afresh |
 
@@ -67,26 +67,13 @@ impl Record {
     }
 }
 
-/// The rest of that record, as far as a later night needs it.
-#[derive(Deserialize)]
-struct Data {
-    start: Choice,
-    class_pixels: Vec<u64>,
-    scenes: Vec<SceneData>,
-}
-
-#[derive(Deserialize)]
-struct SceneData {
-    annotated: u64,
-}
-
 /// A file of earlier weights that has all that a night can build on.
 struct LastNight {
     /// With the classes in tonight's order.
     file: WeightsFile,
     origin: Origin,
     record: Record,
-    data: Data,
+    choice: Choice,
     /// The number that each of tonight's classes had.
     numbers: Vec<Option<usize>>,
 }
@@ -102,7 +89,7 @@ impl LastNight {
         Some(Earlier {
             weights: self.warm(problem, config).filter(|warm| warm.has_converged)?.weights,
             gate: self.file.gate.clone()?,
-            choice: self.data.start.clone(),
+            choice: self.choice.clone(),
             objective: self.origin.0["objective"].as_f64()?,
             changed_pixels: self.record.changed_pixels,
         })
@@ -116,20 +103,21 @@ impl Night<'_> {
         let in_order: Vec<_> = (0..config.labels).map(Some).collect();
         let last = earlier.map(|(file, origin)| self.last_night(file, origin)).transpose()?.flatten();
         let versions_digest = self.versions_digest();
+        // An edit can keep a file's version, and one of the annotations must not go unseen. So those are always read.
+        let census = Census::take(self.opened, config, &groups, &in_order, &self.threads)?;
+        let problem = Problem::of(&census.class_pixels, config, &groups);
         let is_same = |last: &&LastNight| {
-            versions_digest.is_some() && last.record.versions_digest == versions_digest && last.numbers == in_order
+            let has_same_files = versions_digest.is_some() && last.record.versions_digest == versions_digest;
+            has_same_files && last.numbers == in_order && *last.record.ledger == census.ledger
         };
         if let Some(last) = last.as_ref().filter(is_same)
-            && let Some(earlier) = last.earlier(&Problem::of(&last.data.class_pixels, config, &groups), config)
+            && let Some(earlier) = last.earlier(&problem, config)
         {
-            let scene_pixels = last.data.scenes.iter().map(|scene| scene.annotated).collect();
-            let (plan, focus) = earlier.kept(&groups, last.data.class_pixels.clone(), scene_pixels);
+            let (plan, focus) = earlier.kept(&groups, &census);
             let record = Record { warm_start: Some(last.file.digest.clone()), ..last.record.clone() };
             return Ok(Outset { source: self.source_of(last), plan, focus: Some(focus), gate: earlier.gate, record });
         }
 
-        let census = Census::take(self.opened, config, &groups, &in_order, &self.threads)?;
-        let problem = Problem::of(&census.class_pixels, config, &groups);
         self.check(&problem)?;
         let unfiltered = self.source.unfiltered().open_for_learning()?;
         let record = |warm_start: Option<&LastNight>, changed_pixels, probes| Record {
@@ -185,8 +173,9 @@ impl Night<'_> {
         let is_in_order = numbers.iter().enumerate().all(|(new, old)| *old == Some(new));
         let is_alike =
             file.scores.map(|it| it.kind) == self.reading.map.scores && (is_in_order || file.scores.is_none());
-        let both = Record::deserialize(&origin.0["data"]).ok().zip(Data::deserialize(&origin.0["data"]).ok());
-        Ok(both.filter(|_| is_alike).map(|(record, data)| LastNight { file, origin, record, data, numbers }))
+        let both =
+            Record::deserialize(&origin.0["data"]).ok().zip(Choice::deserialize(&origin.0["data"]["start"]).ok());
+        Ok(both.filter(|_| is_alike).map(|(record, choice)| LastNight { file, origin, record, choice, numbers }))
     }
 
     /// The scenes, read as last night's were.

@@ -71,8 +71,8 @@ impl Record {
 }
 
 impl Earlier {
-    /// The plan that keeps these weights, for scenes with so many annotated pixels of each class and in each scene.
-    pub fn kept(&self, groups: &[Vec<Label>], class_pixels: Vec<u64>, scene_pixels: Vec<u64>) -> (Plan, Focus) {
+    /// The plan that keeps these weights, for the scenes of a census.
+    pub fn kept(&self, groups: &[Vec<Label>], census: &Census) -> (Plan, Focus) {
         let plan = Plan {
             start: self.weights.clone(),
             choice: self.choice.clone(),
@@ -80,8 +80,8 @@ impl Earlier {
             keeps_start: true,
             shape: LossShape::unknown(self.weights.classes.len(), self.weights.recipe.features()),
             groups: groups.to_vec(),
-            class_pixels,
-            scene_pixels,
+            class_pixels: census.class_pixels.clone(),
+            scene_pixels: census.scene_pixels.clone(),
         };
         (plan, Focus::Nothing { objective: self.objective })
     }
@@ -99,7 +99,7 @@ impl Earlier {
         if self.changed_pixels.saturating_add(changes.pixels()) > census.pixels() / PIXELS_FOR_A_CHANGE {
             return Ok(None);
         }
-        let kept = self.kept(groups, census.class_pixels.clone(), census.scene_pixels.clone());
+        let kept = self.kept(groups, census);
         let changed = [&changes.added.squares[..], &changes.corrected.squares].concat();
         let allowed_classes = AllowedClasses::new(config.labels, groups);
         let look = |squares: &[Square]| {

@@ -32,6 +32,8 @@ RASTER_ENDINGS = (".tif", ".vrt", ".zarr")
 VECTOR_ENDINGS = (".geojson", ".gpkg", ".shp", ".fgb", ".json", ".kml", ".csv", ".zip")
 # Held-out polygons are labeled with so many pixels of their surroundings.
 MARGIN = 64
+# A night has the time, and learning that ends at its limit is not published.
+LEARNING_ROUNDS = 600
 # The report names so many of the places that have changed most.
 CHANGED_PLACES = 20
 
@@ -99,6 +101,8 @@ def parse_arguments(parser: argparse.ArgumentParser, words: Sequence[str]) -> Op
     within.add_argument("--scores", default=options.scores)
     found, options.learn_flags = within.parse_known_args(options.learn_flags)
     options.scores = found.scores
+    if not any(word.startswith("--max-rounds") for word in options.learn_flags):
+        options.learn_flags += ["--max-rounds", str(LEARNING_ROUNDS)]
     # The review reads the confidence wherever it is written.
     within = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
     within.add_argument("--confidence", type=Path)

@@ -83,16 +83,20 @@ impl Descent {
     /// Whether the beliefs of a closing round agree, and its gradient promises next to nothing, or a whole cycle has
     /// gained as little.
     ///
-    /// From the second cycle on, a gradient also counts as none if it is within its standard error among the turns
-    /// (Mahsereci, Balles, Lassner and Hennig 2017). Other annotations of the same ground would then pull as hard in
-    /// another direction. Tens of thousands of weights go on gaining from there, but only by learning these by heart.
-    fn has_converged(&self, now: Report, earlier: Option<Report>, turn_gradient_square: f64) -> bool {
+    /// With tens of thousands of weights the gradient stays large, so two weaker signs count too. From the second cycle
+    /// on, it may be within its standard error among the turns (Mahsereci, Balles, Lassner and Hennig 2017): other
+    /// annotations of the same ground would pull as hard in another direction. From the third on, the gain may be within
+    /// the tolerance. Gains halve with the rate, so all later cycles together would gain about as much as that one.
+    fn has_converged(&self, round: Round, now: Report, earlier: Option<Report>, turn_gradient_square: f64) -> bool {
         let tolerance = self.trainer.schedule.tolerance;
         let promised = now.gradient * now.gradient / 2.0;
         let gain = earlier.map_or(f64::INFINITY, |earlier| earlier.objective - now.objective);
         let is_noise = earlier.is_some() && 2.0 * promised * f64::from(self.turns) <= turn_gradient_square;
-        let is_level =
-            gain >= -tolerance && (gain < GAIN_MIN * tolerance || is_noise) && promised <= now.objective.max(tolerance);
+        let loss = |report: Report| report.objective - report.disagreement;
+        let is_spent = self.cycle(round) >= 2 && earlier.is_some_and(|earlier| loss(earlier) - loss(now) < tolerance);
+        let is_level = gain >= -tolerance
+            && (gain < GAIN_MIN * tolerance || is_noise || is_spent)
+            && promised <= now.objective.max(tolerance);
         now.disagreement <= tolerance && (promised <= PROMISE_MAX * tolerance || is_level || self.trainer.keeps_start)
     }
 }
@@ -131,7 +135,7 @@ impl Policy for Descent {
         }
 
         let earlier = Some(state.best.report).filter(|_| self.phase(state.best.round) == Phase::Closing);
-        let has_converged = is_closing && self.has_converged(now.report, earlier, state.turn_gradient_square);
+        let has_converged = is_closing && self.has_converged(round, now.report, earlier, state.turn_gradient_square);
         let is_best = earlier.is_none_or(|earlier| is_closing && now.report.objective < earlier.objective);
         state.now = now;
         if is_best || has_converged {

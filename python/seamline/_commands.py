@@ -9,9 +9,7 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from . import _native
 from . import _native, _nightly
-from ._areas import areas, sample
 from ._drawn import Drawing, area_in, check_area_options
 from ._errors import BadInput, Error
 from ._legends import legend_in

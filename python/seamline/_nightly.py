@@ -339,7 +339,7 @@ def run(parser: argparse.ArgumentParser, words: Sequence[str], program: Sequence
     options = parse_arguments(parser, words)
     options.program = program or [sys.executable, "-m", "seamline"]
     # The review needs it, hours from now.
-    library("rasterio")
+    library("affine")
     options.nights.mkdir(parents=True, exist_ok=True)
     with open(options.nights / "lock", "w") as lock:
         try:

@@ -37,7 +37,9 @@ Twelve of the [scenes](learning-from-a-sample.md) of 512 x 512 with five classes
 
 I had expected the small steps to gain a little. They gain nothing that these sheets can show, and nor does a fresh start. So I chose a stiffness of 0.3, which leaves more room under the 0.3% that one square may change, and did not repeat the table.
 
-BIG
+On the twelve scenes of 5,000 x 5,000 with five classes, and with that stiffness, a night with 1% new annotations took 34 s against a fresh one's 264. The held-out mean IoU stayed at 0.6837. I timed no such night with 180 classes.
+
+An unchanged night took 2.5 s there while it trusted the versions of the annotations too. But an edit can keep a file's size and time, and a lost correction is worse than a few seconds. So the annotations are now always read. A night that did that, and also probed the features, took 9.9 s.
 
 ## The command
 `seamline nightly` is the former script. It compares the new map with the last in squares of 256 pixels, and ranks those for review by their changed labels plus the sum of 1 less the confidence. I did not measure whether annotating them gains more than annotating others.

@@ -29,13 +29,31 @@ The job of 512 x 512 had these closing rounds. The tolerance is 0.01.
 
 Two things held it up. The beliefs needed 16 passes, which only the third cycle had. Passes are cheap beside 311 features, so jobs with palettes now go from 4 to 16 and 32.
 
-And the gradient never became small: the job ended only since its rate had been halved four times. With 15 turns, the closing gradient's standard error is a turn's over 3.9, so from round 64 on it was within that. Other annotations would pull as hard elsewhere. From the second cycle on, that now counts as settled. This is a weaker rule, and not a better optimiser, so it has to be judged on held-out ground.
+And the gradient never became small: the job ended only since its rate had been halved four times. With 15 turns, the closing gradient's standard error is a turn's over 3.9, so from round 64 on it was within that. Other annotations would pull as hard elsewhere. From the second cycle on, that now counts as settled.
+
+I thought that would do, and it did not. With 64 turns the standard error is half as large, and the gradient at full size was 0.40, 0.43 and 0.25. But the gains halve with the rate, so what a cycle has gained is about all that is left. From the third cycle on, a gain within the tolerance therefore counts too.
+
+| Twelve scenes of 180 classes | The objective less the disagreement in round 64 | 129 | 194 |
+|---|---|---|---|
+| 5,000 x 5,000, `--scores` | 0.4349 | 0.4170 | 0.4095 |
+| 512 x 512, `--scores`, with the old passes | 0.3958 | 0.3826 | 0.3760 |
+| 512 x 512, without `--scores` | 0.4359 | 0.4219 | 0.4165 |
+
+All three meet that rule in round 194. **These runs were made before it, and ended at their limit or later; I have not repeated them with it.** The rule changes no step, only the round that ends a job. Both rules are weaker than the old ones, and no better optimiser. I did not measure what stopping earlier costs on held-out ground. The margin at full size is a quarter of the tolerance, so `seamline nightly` also allows 600 rounds.
 
 ## Figures
-FIGURES
+| Twelve scenes of 5,000 x 5,000, four threads | 5 classes | 180 classes | Target |
+|---|---|---|---|
+| CPU seconds until round 1 | 84 | 100 | 80, which is 20 s on four cores |
+| Core-minutes until the last closing round | 4.4, in round 64 | 23, in round 194 | 5 and 20 |
+| Peak MiB | 2,763 | 3,344 | |
+| Held-out mean IoU, and the network's | 0.684, 0.638 | 0.159, 0.132 | |
+
+The run with five classes still had the sleeping tiles. The comparison with training on every pixel did not finish in the time that I had, so the target of 0.003 of mean IoU is unchecked. The job of 512 x 512 that took 324 rounds had a held-out mean IoU of 0.146.
 
 ## What is left
 - The start still runs in the client. Half of it is the perceptron's nine trials and its final members, so 24 workers do not shorten a night sixteenfold. I did not time a cluster.
 - Windows and squares of a large job are drawn by a hash, but the runs and batches within them by their count. So two fresh starts still differ after a change of one pixel. [A warm night](a-night-builds-on-the-last.md) does not.
 - A cluster that cannot read the scenes is sent all of them, and not only the squares.
-- The sample's accuracy is unchecked on large scenes that do not repeat. The test data has none.
+- The sample's accuracy is unchecked against `--turns 64`. That needs large scenes that do not repeat.
+- With 180 classes the start took 57 to 100 s at any size, and a visit 14 µs. Neither was tuned beyond the perceptron's exponentials.

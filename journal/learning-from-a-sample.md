@@ -39,7 +39,7 @@ I thought that would do, and it did not. With 64 turns the standard error is hal
 | 512 x 512, `--scores`, with the old passes | 0.3958 | 0.3826 | 0.3760 |
 | 512 x 512, without `--scores` | 0.4359 | 0.4219 | 0.4165 |
 
-All three meet that rule in round 194. **These runs were made before it, and ended at their limit or later; I have not repeated them with it.** The rule changes no step, only the round that ends a job. Both rules are weaker than the old ones, and no better optimiser. I did not measure what stopping earlier costs on held-out ground. The margin at full size is a quarter of the tolerance, so `seamline nightly` also allows 600 rounds.
+All three meet that rule in round 194. **These runs were made before it, and ended at their limit or later; I have not repeated the first and the last with it.** The rule changes no step, only the round that ends a job. Both rules are weaker than the old ones, and no better optimiser. With the finished code, the job of 512 x 512 with `--scores` converged in round 129, after 363 s against 1,221. Its held-out mean IoU was 0.148 against 0.146, so stopping early cost nothing there. The margin at full size is a quarter of the tolerance, so `seamline nightly` also allows 600 rounds.
 
 ## Figures
 | Twelve scenes of 5,000 x 5,000, four threads | 5 classes | 180 classes | Target |
@@ -49,7 +49,7 @@ All three meet that rule in round 194. **These runs were made before it, and end
 | Peak MiB | 2,763 | 3,344 | |
 | Held-out mean IoU, and the network's | 0.684, 0.638 | 0.159, 0.132 | |
 
-The run with five classes still had the sleeping tiles. The comparison with training on every pixel did not finish in the time that I had, so the target of 0.003 of mean IoU is unchecked. The job of 512 x 512 that took 324 rounds had a held-out mean IoU of 0.146.
+The run with five classes still had the sleeping tiles. The comparison with training on every pixel did not finish in the time that I had, so the target of 0.003 of mean IoU is unchecked.
 
 ## What is left
 - The start still runs in the client. Half of it is the perceptron's nine trials and its final members, so 24 workers do not shorten a night sixteenfold. I did not time a cluster.

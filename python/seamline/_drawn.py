@@ -26,6 +26,7 @@ from ._ground import library
 from ._layers import is_url
 from ._legends import Codebook, Legend
 from ._polygons import ENDINGS, Features, is_polygons
+from ._redrawing import History
 from ._shapes import single_parts
 
 # What no command has used for so long is deleted.
@@ -51,17 +52,19 @@ class Drawing:
 
     def features(self, drawn: str | Path, like: str | Path) -> Features:
         """Without a legend, the bands of a network's scores may name the classes."""
-        names = _native.Reader(os.fspath(like)).band_names if self.has_scores and not self.legend else []
+        names = grid_of(like).band_names if self.has_scores and not self.legend else []
         legend = Codebook(tuple(zip(names, itertools.count()))) if len(names) > 1 else self.legend
         return Features(drawn, self.field, self.layer, legend, self.line_width)
 
     def burnt(self, features: Features, like: str | Path) -> Path:
-        grid = _native.Reader(os.fspath(like))
-        about = features.digest(), features.crs, features.blank(), grid.shape[1:], grid.georeference
-        key = *about, self.smallest_on_top, self.trust_input, _native.__version__
+        grid = grid_of(like)
+        terms = features.blank(), grid.shape[1:], grid.georeference, self.smallest_on_top, self.trust_input
+        key = features.digest(), features.crs, *terms, _native.__version__
 
         def make(folder: Path) -> None:
-            features.burn(like, folder / "drawn.tif", self.smallest_on_top, self.trust_input)
+            raster, others = folder / "drawn.tif", folder.parent.with_name(f"{Path(features.name).name}-")
+            history = History(raster, str(others), name_for((terms, _native.__version__)))
+            features.burn(grid, raster, self.smallest_on_top, self.trust_input, history=history)
 
         return kept(features.name, key, make) / "drawn.tif"
 
@@ -79,6 +82,15 @@ class Drawing:
             links |= {Path(scene.name, it.name): it for it in own}
             links[Path(scene.name, "annotations.tif")], first = self.raster(drawn, features), first or drawn
         return linked(first, links) if first else folder
+
+
+def grid_of(like: str | Path) -> _native.Reader:
+    """For its size and its place alone, so the files of a huge raster are not listed."""
+    return _native.Reader(os.fspath(like), is_only_a_grid=True)
+
+
+def name_for(key: Any) -> str:
+    return hashlib.sha256(repr(key).encode()).hexdigest()[:20]
 
 
 def check_area_options(area: Any, layer: str | None, margin: int | None) -> None:
@@ -134,7 +146,7 @@ def kept(file: str | Path, key: Any, make: Callable[[Path], None]) -> Path:
     home.mkdir(parents=True, exist_ok=True)
     with contextlib.suppress(OSError):
         shutil.copymode(home.parent, home)
-    folder = home / f"{beside.name}-{hashlib.sha256(repr(key).encode()).hexdigest()[:20]}"
+    folder = home / f"{beside.name}-{name_for(key)}"
     if not folder.is_dir():
         with tempfile.TemporaryDirectory(dir=home) as scratch:
             (draft := Path(scratch, "draft")).mkdir(0o700)

@@ -18,13 +18,15 @@ def write_verified(
     tags: Mapping[str, str],
     parts: Iterable[tuple[Window, Array]],
     palette: Mapping[int, Any] | None = None,
+    is_edit: bool = False,
 ) -> None:
-    """One band, from parts that do not overlap."""
+    """One band, from parts that do not overlap. An edit keeps the file's other pixels."""
     rasterio, sums = library("rasterio"), {}
     failure = f"a raster could not be written whole in {path.parent.parent}; is its disk full?"
     try:
-        with rasterio.open(path, "w", "GTiff", count=1, **profile) as file:
-            file.update_tags(**tags)
+        with rasterio.open(path, "r+") if is_edit else rasterio.open(path, "w", "GTiff", count=1, **profile) as file:
+            if not is_edit:
+                file.update_tags(**tags)
             if palette:
                 file.write_colormap(1, palette)
             for part, values in parts:

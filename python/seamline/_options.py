@@ -74,6 +74,7 @@ class InferenceOptions(Options, total=False):
 
 class LabelOptions(InferenceOptions, total=False):
     update: bool
+    changed: Union[Place, Sequence[Any]]
     certificate: Place
     trust_map: Place
     min_area: Union[int, str, dict[Any, Union[int, str]]]

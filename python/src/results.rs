@@ -29,6 +29,14 @@ pub fn is_current(python: Python<'_>, answer: &Bound<'_, PyAny>) -> PyResult<boo
     Ok(python.detach(|| written.is_current()))
 }
 
+/// The classes in each square of a map that is as it was published, as JSON. For any other map it is null.
+#[pyfunction]
+pub fn class_counts(python: Python<'_>, map: PathBuf, side_max: u64) -> PyResult<String> {
+    seamline_raster::reread_store_settings();
+    let squares = python.detach(|| seamline_job::class_counts(&map, side_max)).map_err(raise)?;
+    Ok(serde_json::to_string(&squares).expect("it is JSON"))
+}
+
 /// The scores of `seamline evaluate`, as JSON.
 #[pyfunction]
 pub fn evaluate(

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import rasterio
 
 import rasters
 import rig
@@ -46,6 +47,25 @@ def test_nodes_update_a_map_as_one_process_does(up, tmp_path, how):
         assert label("alone", *update, "--threads", 2) == label(
             "nodes", *update, *["--cluster", cluster.folder, *how] * (step < 2)
         )
+
+
+def test_nodes_update_a_large_mosaic_where_they_are_told_and_at_far_pins(up, tmp_path):
+    cluster, far = up(3, "--allow-write", tmp_path), 539_000
+
+    def write(name, left, values):
+        return rasters.write(tmp_path / name, values, transform=rasterio.Affine(1, 0, 5e5 + left, 0, -1, 4e6))
+
+    files = [write(f"{left}.tif", left, rasters.speckled(left, 40, 300)[1]) for left in (0, 300_000, far)]
+    rasters.build_vrt(tmp_path / "logits.vrt", files)
+    command = "label", tmp_path / "logits.vrt", "--scores", "logits", "--tile", 512, "-o"
+    alone, nodes = (*command, tmp_path / "alone.vrt"), (*command, tmp_path / "nodes.vrt", "--cluster", cluster.folder)
+    assert rasters.run(*alone)["digest"] == rasters.run(*nodes)["digest"]
+    changed = write("300000.tif", 300_000, rasters.speckled(1, 40, 300)[1])
+    update = "--update", "--pins", write("pins.tif", far, np.ones((9, 9), np.uint8))
+    job = rasters.run(*nodes, *update, "--changed", changed, "--detach")["job"]
+    done, expected = rasters.run("watch", job, "--cluster", cluster.folder), rasters.run(*alone, *update)
+    assert all(done[key] == expected[key] for key in ("score", "bound", "digest", "update"))
+    assert rasters.run(*nodes, *update)["update"]["changed_tiles"] == 0
 
 
 def test_an_update_outlives_its_nodes(up, tmp_path):

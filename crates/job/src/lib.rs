@@ -59,6 +59,7 @@ pub use evaluate::evaluate;
 pub use file_survey::{Authors, FileSurvey};
 pub use goal::{Goal, Settings};
 pub use likeness::Likeness;
+pub use model::Focus;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, Ground, ImageSource, KeptScores, Map, Model, Opened, Reading, SceneSource,
     Survey, Weighted, WeightsFile, Window, read_graph_weights,
@@ -67,8 +68,9 @@ pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
     Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
+pub use output::{ClassCount, SquareCounts, class_counts};
 pub use overflow::Overflow;
-pub use planning::{Planned, plan_update};
+pub use planning::{Change, Planned, UpdateRequest, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::{FeatureReading, is_raster, may_have_a_recorded_owner, real_name, rects};
 pub use seamline_raster::{ServedTiff, Span};

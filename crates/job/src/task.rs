@@ -8,7 +8,7 @@ use seamline_region_graphs as regions;
 use serde::{Deserialize, Serialize};
 
 use crate::goal::{Goal, Settings, complete};
-use crate::update::{FetchBlob, PARENT_DIGEST, UPDATE, Update};
+use crate::update::{FetchBlob, IS_NAMED, PARENT_DIGEST, UPDATE, Update};
 use crate::{About, Form, Model, Opened};
 
 /// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
@@ -44,7 +44,8 @@ impl Task {
                 let Some(plan) = config.remove(UPDATE) else {
                     return complete(&config, "label a grid").map(Task::LabelGrid);
                 };
-                let mut parts = Settings::from_iter(config.remove_entry(PARENT_DIGEST));
+                let mut parts =
+                    Settings::from_iter([PARENT_DIGEST, IS_NAMED].iter().flat_map(|&key| config.remove_entry(key)));
                 parts.extend([("config".into(), config.into()), ("plan".into(), plan)]);
                 complete(&parts, "update a map").map(Task::UpdateGrid)
             }

@@ -150,7 +150,7 @@ fn output_of<'a>(path: &[&'a str]) -> Option<(&'a str, Portion)> {
     let draft = |name| DraftId::parse(name).map_or(Portion::Other, Portion::Draft);
     match *path {
         [HIDDEN, name, "kept", kept, ..] => Some((name, number_in(kept).map_or(Portion::Other, Portion::Kept))),
-        [HIDDEN, name, "drafts" | "extras", folder, ..] => Some((name, draft(folder))),
+        [HIDDEN, name, "drafts" | "extras" | "originals", folder, ..] => Some((name, draft(folder))),
         [HIDDEN, name, ..] => Some((name, Portion::Other)),
         [name] => {
             let map = [".msk.ovr", ".ovr", ".msk", ".aux.xml"].iter().find_map(|ending| name.strip_suffix(ending));

@@ -6,6 +6,7 @@
 //! .seamline/NAME/log/NUMBER.json    the records
 //!               /drafts/DRAFT/      the parts that an install moves to OUT
 //!               /extras/DRAFT/      the parts that only we read
+//!               /originals/DRAFT/   the pieces as they were written, if versions may share them
 //!               /kept/N-KEY/NAME    what an install has found at OUT
 //!               /installs/          on a disk, the folders through which installers move files
 //! ```
@@ -75,16 +76,22 @@ impl Layout {
         match area {
             Area::Pieces => suffixed(&self.out, ".pieces"),
             Area::Extras => self.own("extras"),
+            Area::Originals => self.own("originals"),
         }
     }
 
     /// Those in which this output may have anything.
     pub fn areas(&self) -> &'static [Area] {
-        if self.is_mosaic() { &[Area::Pieces, Area::Extras] } else { &[Area::Extras] }
+        if self.is_mosaic() { &[Area::Pieces, Area::Extras, Area::Originals] } else { &[Area::Extras] }
     }
 
     pub fn folder(&self, area: Area, draft: DraftId) -> Place {
         self.area(area).join(&draft.to_string())
+    }
+
+    /// The folder of a draft's pieces, as the index of a `.vrt` names it.
+    pub fn path_of_pieces(&self, draft: DraftId) -> String {
+        format!("{}/{draft}", self.area(Area::Pieces).file_name())
     }
 
     pub fn all_kept(&self) -> Place {

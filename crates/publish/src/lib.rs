@@ -27,6 +27,7 @@
 //! | `group` | One commit for a map and any number of other outputs |
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
+//! | `sharing` | Letting versions share pieces, without an edit of one reaching another |
 //! | `authorship` | For whom the files that a job wants to read were published |
 //! | `versions` | Listing the versions, and bringing one back |
 //!
@@ -46,6 +47,7 @@ mod objects;
 mod parent;
 mod placing;
 mod removal;
+mod sharing;
 mod state;
 mod storage;
 #[cfg(test)]

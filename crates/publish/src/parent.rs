@@ -2,22 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use seamline_io::OutputError;
-use seamline_store::{Place, Tagged};
+use seamline_store::Place;
 
 use crate::draft::{Contents, Draft, Part};
-use crate::files::{self, Files};
+use crate::files::{self, AUXILIARY, Files};
 use crate::log::Log;
-use crate::state::{Area, Folder, Version};
+use crate::state::{Area, Version};
 use crate::storage::{Detail, both, each};
 
 /// So many files are carried over at once in a store. Each is held whole meanwhile.
-const FILES_AT_ONCE: usize = 128;
+pub(crate) const FILES_AT_ONCE: usize = 128;
 
-/// A piece may be large, and passes through in parts.
-const PIECES_AT_ONCE: usize = 16;
+/// So many extras are worth copying out of a folder, even if they are most of its files.
+const FEW_EXTRAS: usize = 8;
 
 /// A version, with the parts that lie in its folders.
 #[derive(Clone)]
@@ -26,8 +28,12 @@ pub struct Parent {
     pub log: Log,
     /// What its commit has recorded.
     pub version: Version,
-    /// For each area, by their names: the latest of the version's folders that has the part, and its size.
-    parts: [BTreeMap<String, (usize, u64)>; 2],
+    /// For pieces and for extras, by their names: the latest of the version's folders that has the part, and its size.
+    pub(crate) parts: Arc<[BTreeMap<String, (usize, u64)>; 2]>,
+    /// For the same, whether all their folders have been found as they were written.
+    are_intact: Arc<[OnceLock<bool>; 2]>,
+    /// Whether any piece had a mask or another sidecar.
+    has_sidecars: bool,
 }
 
 impl Log {
@@ -35,19 +41,30 @@ impl Log {
     pub fn parent(&self) -> Result<Option<Parent>, OutputError> {
         let log = self.finish_install()?;
         let Some(version) = log.current().cloned() else { return Ok(None) };
-        let list = |folder: &&Folder| log.storage.files(&log.place_of(folder), Detail::Sizes);
-        let listings = each(log.storage.width(), &version.folders, list).map_err(|cause| log.refused(cause))?;
-        let mut parts = [BTreeMap::new(), BTreeMap::new()];
-        for (number, (folder, found)) in version.folders.iter().zip(&listings).enumerate() {
+        let folders = Vec::from_iter(version.folders.iter().enumerate().filter(|(_, it)| it.area != Area::Originals));
+        let listings = log.list(&Vec::from_iter(folders.iter().map(|it| it.1)), Detail::Sizes);
+        let (mut parts, mut are_intact, mut has_sidecars) = ([BTreeMap::new(), BTreeMap::new()], [true; 2], false);
+        for (&(number, folder), found) in folders.iter().zip(listings.map_err(|cause| log.refused(cause))?) {
             // An older part of the same name must not take the place of one that is lost.
-            if files::essential(found).count() < folder.parts {
+            if files::essential(&found).count() < folder.parts {
                 let gone = format!("files have been removed from {}; leave out --update", log.place_of(folder));
                 return Err(log.successor_of(&version).unwrap_or_else(|| log.unusable(gone)));
             }
-            let named = files::essential(found).map(|(suffix, file)| (suffix[1..].to_owned(), (number, file.size)));
+            let named = files::essential(&found).map(|(suffix, file)| (suffix[1..].to_owned(), (number, file.size)));
             parts[folder.area as usize].extend(named);
+            are_intact[folder.area as usize] &= folder.is_intact(&found);
+            has_sidecars |= found.keys().any(|suffix| files::is_sidecar(suffix));
         }
-        Ok(Some(Parent { log, version, parts }))
+        // Only a store gives tags with the sizes, so a difference calls for a closer look.
+        let are_intact = are_intact.map(|is_intact| if is_intact { OnceLock::from(true) } else { OnceLock::new() });
+        Ok(Some(Parent { log, version, parts: parts.into(), are_intact: are_intact.into(), has_sidecars }))
+    }
+
+    /// The same for a reader of a map at any path or URL. It writes nothing, and gives `None` if an install is under way.
+    pub fn version_at(map: &Path) -> Result<Option<Parent>, OutputError> {
+        let log = Log::unread(map)?;
+        let log = log.reread().map_err(|cause| log.unusable(cause))?;
+        if log.tail.is_pending { Ok(None) } else { log.parent() }
     }
 
     /// The error for a writer who wants to start from a version, if another has been committed since.
@@ -68,7 +85,21 @@ impl Parent {
         self.version.stamps.is_none()
     }
 
-    /// Whether the files at OUT, and its pieces, have the very bytes that were published.
+    /// The same version, which has forgotten what it has found out about its pieces and extras.
+    pub fn afresh(&self) -> Parent {
+        Parent { are_intact: Arc::default(), ..self.clone() }
+    }
+
+    /// Whether it [is as written](Parent::is_as_written), and has been given no sidecar that could hide any pixel.
+    pub fn is_shown_as_written(&self) -> Result<bool, OutputError> {
+        let found = self.log.storage.map(self.log.place(), Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
+        let has_own_sidecar = !self.version.has_foreign_sidecar
+            && self.version.stamps.as_ref().is_some_and(|it| it.sidecar == files::stamps(&found).sidecar);
+        let has_others = found.keys().any(|suffix| suffix != AUXILIARY && files::is_sidecar(suffix));
+        Ok(has_own_sidecar && !has_others && !self.has_sidecars && self.is_as_written()?)
+    }
+
+    /// Whether the files at OUT have the very bytes that were published, and its pieces had when it first looked.
     pub fn is_as_written(&self) -> Result<bool, OutputError> {
         let Log { storage, tail, .. } = &self.log;
         let at_out = || {
@@ -94,12 +125,13 @@ impl Parent {
     }
 
     fn has_unchanged(&self, area: Area) -> io::Result<bool> {
-        let storage = &self.log.storage;
-        let check = |folder: &&Folder| {
-            Ok(files::stamps(&storage.files(&self.log.place_of(folder), Detail::Tags)?).map == folder.stamp)
-        };
-        let folders = self.version.folders.iter().filter(|folder| folder.area == area);
-        Ok(!each(storage.width(), folders, check)?.contains(&false))
+        let known = &self.are_intact[area as usize];
+        if let Some(&is_intact) = known.get() {
+            return Ok(is_intact);
+        }
+        let folders = Vec::from_iter(self.version.folders.iter().filter(|folder| folder.area == area));
+        let listings = self.log.list(&folders, Detail::Tags)?;
+        Ok(*known.get_or_init(|| folders.iter().zip(&listings).all(|(folder, found)| folder.is_intact(found))))
     }
 
     /// The paths of the files in OUT, if that is a folder.
@@ -130,26 +162,6 @@ impl Parent {
         each(self.log.storage.width(), names, read).map_err(|cause| self.unless_replaced(self.log.refused(cause)))
     }
 
-    /// Gives its successor copies of some pieces. If they were shared, an edit of one map would change the other.
-    pub fn copy_pieces(&self, names: impl Iterator<Item = String>, draft: &Draft) -> Result<Vec<Part>, OutputError> {
-        let (storage, failed) = (&self.log.storage, |cause| self.log.failed(cause));
-        let with_source = |name: String| {
-            let (source, size) = (self.find(Area::Pieces, &name)?, self.parts[Area::Pieces as usize][&name].1);
-            Some((Part::InPlace(Area::Pieces, name), source, size))
-        };
-        let pieces = Vec::from_iter(names.filter_map(with_source));
-        pieces.iter().take(1).try_for_each(|(part, ..)| draft.make_room_for(part))?;
-        let unless_copied = |&piece @ (part, source, size): &&(Part, Place, u64)| {
-            Ok((!storage.copy(source, &draft.place_of(part), *size)?).then(|| piece.clone()))
-        };
-        let left = each(storage.width().min(FILES_AT_ONCE), &pieces, unless_copied).map_err(failed)?;
-        let relay =
-            |(part, source, size): &(Part, Place, u64)| Ok(draft.put(part, &mut storage.open(source, *size)?, *size));
-        let relayed = each(storage.width().min(PIECES_AT_ONCE), left.into_iter().flatten(), relay).map_err(failed)?;
-        relayed.into_iter().collect::<Result<(), _>>()?;
-        Ok(pieces.into_iter().map(|(part, ..)| part).collect())
-    }
-
     /// Makes some contents those of its successor, which keeps each extra that they have no part for. Extras are
     /// copied out of a folder that is mostly outdated, so that it can go.
     pub fn bequeath(&self, draft: &Draft, contents: &mut Contents) -> Result<(), OutputError> {
@@ -163,7 +175,8 @@ impl Parent {
         }
         let mut copied = Vec::new();
         for (folder, (names, bytes)) in self.version.folders.iter().zip(kept) {
-            if 4 * bytes < 3 * folder.bytes && bytes < folder.bytes.div_ceil(2).max(1 << 20) {
+            let is_mostly_outdated = 4 * bytes < 3 * folder.bytes && bytes < folder.bytes.div_ceil(2).max(1 << 20);
+            if is_mostly_outdated && names.len() <= FEW_EXTRAS.max(folder.parts / 2) {
                 let place = self.log.place_of(folder);
                 copied.extend(
                     names.into_iter().map(|name| (Part::InPlace(Area::Extras, name.clone()), place.join(name))),
@@ -180,20 +193,6 @@ impl Parent {
 }
 
 impl Draft {
-    /// Up to so many of the first bytes of each of some parts, as they are stored.
-    pub fn read_heads(&self, parts: &[Part], bytes_max: u64) -> Result<Vec<Vec<u8>>, OutputError> {
-        let (storage, failed) = (&self.log.storage, |cause| self.log.failed(cause));
-        // Some stores refuse a range that reaches beyond an object's end.
-        let found = self.find(parts, Detail::Sizes).map_err(failed)?;
-        let read = |(part, file): &(&Part, Option<Tagged>)| {
-            let place = self.place_of(part);
-            let size = file.as_ref().ok_or_else(|| io::Error::other(format!("its part {place} is missing")))?.size;
-            let mut head = vec![0; size.min(bytes_max) as usize];
-            storage.open(&place, head.len() as u64)?.read_exact(&mut head).map(|()| head)
-        };
-        each(storage.width(), parts.iter().zip(found), read).map_err(failed)
-    }
-
     /// Gives some parts of one folder the content of files that an earlier version has. On a disk they become links, if
     /// they can. Those in OUT never do: a program that edits one in place would edit the earlier version too.
     pub fn carry_over(&self, parts: &[(Part, Place)]) -> Result<(), OutputError> {

@@ -9,8 +9,10 @@
 //!
 //! Those of a writer who never commits may land at any time. So the next version leaves out no chunk.
 
+use std::collections::BTreeMap;
 use std::io;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Metadata};
@@ -18,9 +20,14 @@ use crate::log::{Claim, Event, Log, Standing};
 use crate::state::{DraftId, Position, State};
 use crate::storage::{Detail, FreeNames, Leftover, Placed};
 
-/// The tags that some placed chunks were given, by the suffixes of their parts. Each saves the commit a request.
+/// What the writer of some parts knows of them. Each item saves their publisher a request.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Receipts(pub(crate) Files);
+pub struct Receipts {
+    /// The tags that placed chunks were given, by the suffixes of their parts.
+    pub(crate) chunks: Files,
+    /// The [first bytes](crate::Draft::heads) of extras, by their suffixes.
+    pub(crate) heads: BTreeMap<String, Bytes>,
+}
 
 /// Placed chunks have the names of the last version but one, if there was one.
 fn leftover(state: &State) -> Leftover {
@@ -51,16 +58,11 @@ impl Log {
     }
 
     /// Finds the placed chunks among the files at OUT. Those of `writer` are told from the others.
-    pub(crate) fn placed(
-        &self,
-        state: &State,
-        found: &Files,
-        writer: Option<(DraftId, &Receipts)>,
-    ) -> io::Result<Placed> {
+    pub(crate) fn placed(&self, state: &State, found: &Files, writer: Option<(DraftId, &Files)>) -> io::Result<Placed> {
         match self.storage.placing().filter(|_| !state.placers.is_empty()) {
             Some(store) => {
                 let writer = writer.filter(|&(draft, _)| state.is_placer(draft));
-                store.placed(found, state, writer.map(|(draft, receipts)| (draft.claim.number, &receipts.0)))
+                store.placed(found, state, writer.map(|(draft, receipts)| (draft.claim.number, receipts)))
             }
             None => Ok(Placed::default()),
         }
@@ -78,7 +80,7 @@ impl Log {
     }
 
     /// The same for the chunks of one painter, of which hundreds may be late together.
-    pub(crate) fn take_back(&self, state: &State, claim: &Claim, Receipts(chunks): Receipts) {
+    pub(crate) fn take_back(&self, state: &State, claim: &Claim, chunks: Files) {
         let placing = self.storage.placing().zip(claim.free_names.as_ref());
         let _ = placing.map(|(store, names)| store.take_back(claim.draft.claim, names, &chunks, leftover(state)));
     }

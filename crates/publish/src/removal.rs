@@ -37,19 +37,22 @@ impl Log {
     /// `None` unless the version is as it was written or has been removed, and no copy of its index needs its pieces.
     fn inventory(&self, state: &State, id: KeptId, version: &Version) -> io::Result<Option<Inventory>> {
         let Log { storage, layout, .. } = self;
-        let if_intact = |it: &&Folder| {
-            let found = storage.files(&self.place_of(it), Detail::Tags)?;
-            Ok((files::stamps(&found).map == it.stamp).then_some((it.area, it.draft, found)))
-        };
-        let folders = || each(storage.width(), &version.folders, if_intact);
-        let (mut files, folders) = both(storage.width(), || storage.map(&layout.kept(id), Detail::Tags), folders)?;
+        // What a later version shares is not deleted with this one. But an edit of its pieces may have been meant for either.
+        let later = || state.spares().map(|it| it.1).chain(&state.current).filter(|it| it.number > version.number);
+        let is_handed_on = |folder: &Folder| later().any(|later| later.has_folder(folder.area, folder.draft));
+        let is_checked = |it: &&Folder| it.area == Area::Pieces || (it.area == Area::Extras && !is_handed_on(it));
+        let folders = Vec::from_iter(version.folders.iter().filter(is_checked));
+        let kept = || storage.map(&layout.kept(id), Detail::Tags);
+        let (mut files, listings) = both(storage.width(), kept, || self.list(&folders, Detail::Tags))?;
         let (found, written) = (files::stamps(&files), version.stamps.clone().unwrap_or_default());
-        if folders.contains(&None) || (files::has_map(&files) && found.map != written.map) {
+        let are_intact = folders.iter().zip(&listings).all(|(folder, found)| folder.is_intact(found));
+        if !are_intact || (files::has_map(&files) && found.map != written.map) {
             return Ok(None);
         }
         files.retain(|it, _| !files::is_incidental(it) || (it == AUXILIARY && found.sidecar == written.sidecar));
         let pieces =
-            Vec::from_iter(folders.into_iter().flatten().filter(|it| it.0 == Area::Pieces).map(|it| (it.1, it.2)));
+            folders.iter().zip(listings).filter(|(folder, _)| folder.area == Area::Pieces && !is_handed_on(folder));
+        let pieces = Vec::from_iter(pieces.map(|(folder, found)| (folder.draft, found)));
         let unpinned = Vec::from_iter(pieces.iter().map(|it| it.0).filter(|it| !state.pinned.contains(it)));
         let own = Vec::from_iter(state.spares().map(|it| it.0).chain(state.expiries.iter().map(|it| it.0)));
         Ok((!self.is_any_shown(&unpinned, &own)?).then_some(Inventory { id, files, pieces }))
@@ -81,7 +84,9 @@ impl Log {
                     Some(Area::Pieces) if self.origin_of(draft)? == Origin::Uncommitted => {
                         self.remove_pieces(&top.join(&name))
                     }
-                    Some(Area::Extras) if self.has_claimed(draft)? => storage.discard(&top.join(&name)),
+                    Some(Area::Extras | Area::Originals) if self.has_claimed(draft)? => {
+                        storage.discard(&top.join(&name))
+                    }
                     Some(_) => Ok(()),
                     None => storage.discard(&top.join(&name)),
                 });

@@ -54,13 +54,15 @@ pub(crate) struct Reference {
 }
 
 /// Where the parts lie that an install does not move.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Area {
     /// `OUT.pieces`, where the index of a `.vrt` finds them.
     Pieces,
     /// Beside the log, for what only we read.
     Extras,
+    /// Beside the log, a second copy of each piece. It lets versions [share](crate::sharing) their pieces.
+    Originals,
 }
 
 /// Such parts of one draft. Later versions may share them.
@@ -314,6 +316,10 @@ impl Version {
     /// Its place in the order of writers, which is the number of its claim unless it is an undo.
     fn rank(&self) -> u64 {
         self.undoes.unwrap_or(self.draft.claim.number)
+    }
+
+    pub(crate) fn has_folder(&self, area: Area, draft: DraftId) -> bool {
+        self.folders.iter().any(|folder| folder.area == area && folder.draft == draft)
     }
 
     /// Where its install keeps the map that it finds.

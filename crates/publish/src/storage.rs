@@ -29,8 +29,6 @@ pub(crate) struct Plan {
     /// Those of them that must be gone before anything new is there. The others go last.
     pub remove_first: Vec<String>,
     pub steps: Vec<Step>,
-    /// The parts that stay where they were written, by their paths in the version's own folders.
-    pub in_place: Files,
     /// The chunks that have been [placed](crate::placing), by their suffixes at OUT.
     #[serde(default, skip_serializing_if = "Files::is_empty")]
     pub placed: Files,

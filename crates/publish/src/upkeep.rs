@@ -7,8 +7,8 @@ use seamline_io::OutputError;
 use seamline_store::Place;
 
 use crate::log::{Event, Log};
-use crate::state::{Displaced, Folder, State, Version};
-use crate::storage::{Detail, Installed, Plan, each};
+use crate::state::{Area, Displaced, Folder, State, Version};
+use crate::storage::{Detail, Installed, Plan};
 use crate::{files, zarr};
 
 /// Who installs a version.
@@ -80,13 +80,12 @@ impl Log {
         self.install(state, plan.as_deref(), by)
     }
 
-    /// One of these folders that has lost parts, if any has.
+    /// One of these folders that has lost parts, if any has. A map is whole without its originals.
     pub(crate) fn incomplete(&self, folders: &[Folder]) -> io::Result<Option<Place>> {
-        let check = |folder: &&Folder| {
-            let place = self.place_of(folder);
-            Ok((files::essential(&self.storage.files(&place, Detail::Sizes)?).count() < folder.parts).then_some(place))
-        };
-        Ok(each(self.storage.width(), folders, check)?.into_iter().flatten().next())
+        let folders = Vec::from_iter(folders.iter().filter(|folder| folder.area != Area::Originals));
+        let mut listed = folders.iter().zip(self.list(&folders, Detail::Sizes)?);
+        let short = listed.find(|(folder, found)| files::essential(found).count() < folder.parts);
+        Ok(short.map(|(folder, _)| self.place_of(folder)))
     }
 
     /// Records that OUT is still free, or else that the pending version is lost. It gives the state after that number.

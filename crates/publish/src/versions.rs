@@ -12,7 +12,8 @@ use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
 use crate::removal::Origin;
-use crate::state::{Area, DraftId, KeptId, Version};
+use crate::sharing::Salvage;
+use crate::state::{Area, Author, DraftId, KeptId, Version};
 use crate::storage::{Detail, each, unless_absent, unless_denied};
 use crate::zarr;
 
@@ -132,16 +133,18 @@ impl Log {
     /// Publishes a copy of a kept version as the next one. The output stays its user's.
     pub fn restore(&self, kept: &Listed) -> Result<Published, OutputError> {
         let version = kept.version.clone().unwrap_or_default();
-        let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
+        let Author { user, job } = version.author.clone();
+        let writer = Writer { user, job, ..Writer::default() };
         let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
         if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
             return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
         }
         let found = self.storage.map(&kept.place, Detail::Sizes).map_err(|cause| self.failed(cause))?;
         self.check_whole(&kept.place, &found)?;
+        let Salvage { shared, spoilt } = self.salvage(&version).map_err(|cause| self.failed(cause))?;
         draft.claim(self.position())?;
         let contents = Contents {
-            shared: version.folders,
+            shared,
             parent: Some(self.tail.version()),
             about: version.about,
             is_provisional: version.is_provisional,
@@ -159,7 +162,17 @@ impl Log {
             };
             draft.commit(&Contents { original: Some(original), ..contents }, &|_| Ok(()))
         };
-        self.copy(&kept.place, found, &draft, contents).and_then(publish).inspect_err(|_| draft.abandon())
+        let write = || {
+            let (mut found, mut rebuilt) = (found, Vec::new());
+            if !spoilt.is_empty() {
+                rebuilt = draft.rebuild(&kept.place, &spoilt)?;
+                found.remove("");
+            }
+            let mut contents = self.copy(&kept.place, found, &draft, contents)?;
+            contents.parts.extend(rebuilt);
+            Ok(contents)
+        };
+        write().and_then(publish).inspect_err(|_| draft.abandon())
     }
 
     /// Refuses a kept map that has lost any of its files or pieces.
@@ -200,7 +213,11 @@ impl Log {
         };
         let read = |file: &Place| self.storage.read(file)?.ok_or_else(|| missing(file));
         let mut large = Vec::new();
-        draft.make_room_for(&if found.contains_key("") { Part::File } else { Part::Inner(String::new()) })?;
+        draft.make_room_for(&if found.contains_key("") || self.layout.is_mosaic() {
+            Part::File
+        } else {
+            Part::Inner(String::new())
+        })?;
         // In a store, an empty object is the marker of a folder.
         let may_be_empty = |suffix: &str| matches!(map, Place::Path(_)) && zarr::array_of(suffix).is_none();
         for (suffix, file) in found.into_iter().filter(|(suffix, file)| file.size > 0 || may_be_empty(suffix)) {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use seamline_grid_labeling::{Audit, AuditError, Certificate, Labeling, audit};
 use seamline_io::CertificateFile;
-use seamline_job::{Goal, PlainFile, Reading, Settings, Task};
+use seamline_job::{Focus, Goal, PlainFile, Reading, Settings, Task};
 use seamline_model::{Rect, Shape};
 use serde_json::json;
 
@@ -57,7 +57,8 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     // The light cone of the tile and its neighbours grows by a tile a round at most.
     let (mut reading, reach) = (arguments.reading, (u64::from(best.round) + 2).saturating_mul(config.tile));
     let pixel = Rect { top: row, left: column, height: 1, width: 1 };
-    reading.map.focus = Some(pixel.grown(reach.min(height.max(width)), shape.rect()));
+    reading.map.focus =
+        Some(Focus { rect: pixel.grown(reach.min(height.max(width)), shape.rect()), calibration: None });
     let name = arguments.model.unwrap_or(best.status.model);
     let model = describe(&name, &reading, Goal::Label, &Settings::new())?;
     best.model.inputs.clone().and(model.about().inputs).check_apart([&*output].into_iter())?;

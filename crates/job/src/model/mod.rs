@@ -30,7 +30,7 @@ pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
 pub(crate) use layers::{FAR_REACH, InputLayer, Role};
 pub use made::KeptScores;
 use made::Made;
-pub use map::Map;
+pub use map::{Focus, Map};
 use map::{MapModel, MapReading};
 pub(crate) use packed::Packed;
 use scenes::Scenes;

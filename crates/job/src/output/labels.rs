@@ -13,7 +13,8 @@ use seamline_publish::Parent;
 use seamline_raster::{PublishedMap, Raster, rects, side_by_side};
 
 use super::Layer;
-use super::proof::{Index, pixels_with_data, section_heads, tiles_of};
+use super::proof::{Index, pixels_with_data, tiles_of};
+use super::tree::Tree;
 use crate::{About, Form, Task};
 
 pub(crate) enum PublishedLabels {
@@ -86,9 +87,9 @@ pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threa
 
 /// Whether a version is as it was written, or has at least the labels of its proof.
 pub(super) fn is_unedited(version: &Parent) -> Result<bool, OutputError> {
-    let Some((index, heads)) = Index::of(version)?.zip(section_heads(version)?) else { return version.is_as_written() };
-    let total = heads.values().map(|head| head.1).fold(Total::default(), Total::merge);
-    match check_unedited(version, &index, total, 1) {
+    let Some(index) = Index::of(version)? else { return version.is_as_written() };
+    let Some(tree) = Tree::of(version, &index)? else { return version.is_as_written() };
+    match check_unedited(version, &index, tree.total_without(&Default::default()), 1) {
         Err(OutputError::Unusable(_)) => Ok(false),
         checked => checked.map(|()| true),
     }

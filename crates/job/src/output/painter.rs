@@ -211,8 +211,9 @@ impl Canvas<'_> {
         if let Task::LabelGrid(_) = task {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
             if let Some(section) = &mut self.section {
-                let pixels = pixels_with_data(&labels, model.map.hole(tiling.shape().labels));
-                section.add(&model.map, tile, output, pixels);
+                let hole = model.map.hole(tiling.shape().labels);
+                section.add(&model.map, tile, output, pixels_with_data(&labels, hole));
+                section.count(rect, &labels, hole);
             }
             return match conditionals {
                 Some(conditionals) => self.gather(&**conditionals, rect, &labels, emit),
@@ -269,6 +270,7 @@ impl Canvas<'_> {
         if let Some(prover) = &section.prover {
             self.painter.prover.get_or_init(|| prover.clone());
         }
-        section.finish(self.output.product.piece_side()).try_for_each(|(_, content)| emit(Block::section(content)))
+        let mut leaves = section.finish(self.output.product.piece_side());
+        leaves.try_for_each(|(_, leaf)| emit(Block::section(leaf.content.clone(), leaf.head().len())))
     }
 }

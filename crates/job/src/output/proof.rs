@@ -1,31 +1,36 @@
-//! The files in which a map keeps its proof, among the extras of its version: a *section* for the tiles that begin in each
-//! square of the map, and an *index* of what the map was made from.
+//! The files in which a map keeps its proof, among the extras of its version: a [tree](super::tree) with a leaf for the tiles
+//! that begin in each square of the map, and an *index* of what the map was made from.
 //!
-//! Each file begins with a checksum of the rest. The version's commit records a [`Seal`] over those beginnings, so no file
-//! of another proof can take the place of one of them.
+//! The index has the top of the tree, and the version's commit records its hash as a *seal*.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_grid_labeling::{Fingerprint, LabelConfig, ProofAssembler, SeamProver, Section, Total};
+use seamline_grid_labeling::{LabelConfig, ProofAssembler, SeamProver, Section};
 use seamline_io::OutputError;
 use seamline_io::pulse::{self, Pulse};
 use seamline_model::report::{Digest, Status};
 use seamline_model::{Label, Rect, Shape, TileId, Tiling};
 use seamline_publish::{Area, Contents, Parent, Part};
-use seamline_raster::{NO_CLASS, rects, section_name, side_by_side};
+use seamline_raster::{NO_CLASS, rects, side_by_side};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::tally::Tally;
+use super::tree::{Corner, Entry, Leaf, Tree, corner_in, corner_of, leaf_name};
 use crate::model::InputLayer;
+use crate::update::TileSet;
 use crate::{About, Map, Model};
 
 pub(crate) const INDEX: &str = "index";
 
 /// Raise it when a section or the index gets another layout, or the same files another model.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+
+/// That of a [flat](Top::Flat) proof.
+const FLAT_FORMAT: u8 = 2;
 
 /// The side of the squares of an array. Those of a raster are its pieces.
 pub(super) const ARRAY_SECTION_SIDE: usize = 4096;
@@ -35,11 +40,19 @@ const THREAD_SEAMS_MIN: usize = 2;
 /// What stands for a section whose tiles have said nothing for a proof, as those of an earlier release have not.
 const NO_SECTION: &[u8] = b"none";
 
-/// A commit records the [`Seal`] of its proof by this key.
+/// A commit records the seal of its proof by this key.
 const SEAL: &str = "seal";
 
-/// The sum of the hashes of some files' names and heads. An update changes it by the files that it replaces alone.
-type Seal = std::num::Wrapping<u128>;
+/// What an index knows of the sections.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) enum Top {
+    /// Some tile has said nothing for a proof.
+    #[default]
+    Unproved,
+    /// Nothing, as in releases 0.4 and 0.5. The first update reads each section's head, and makes the tree.
+    Flat,
+    Node(Vec<Entry>),
+}
 
 /// What a map was made from.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,6 +82,14 @@ pub(crate) struct Index {
     /// `None` if its writer could not look at the input.
     #[serde(skip)]
     pub layers: Option<Vec<InputLayer>>,
+    /// The tiles that updates with named changes have solved since the model's and the guide's layers were recorded.
+    #[serde(default)]
+    pub unversioned: TileSet,
+    /// After such an update, the [digest](InputLayer::digest_of_named) of the files that it has looked at.
+    #[serde(default)]
+    pub named_digest: Option<String>,
+    #[serde(skip)]
+    pub top: Top,
 }
 
 /// The [layers](Index::layers) of a model, which a thread finds while the map is made.
@@ -86,9 +107,9 @@ impl Inventory {
         Inventory { layers, pulse }
     }
 
-    /// Waits for as long as the input answers. One that hangs must not hold up the map: the next update then says that it
-    /// reads all of the input, and is as right.
-    fn wait(self) -> Option<Vec<InputLayer>> {
+    /// Waits for as long as the input answers. One that hangs must not hold up the map: its writer then says so, and the
+    /// next update reads all of the input, and is as right.
+    pub fn wait(self) -> Option<Vec<InputLayer>> {
         const SILENCE_MAX: Duration = Duration::from_secs(10);
         pulse::excused(|| {
             self.pulse.take();
@@ -119,32 +140,83 @@ impl Index {
             status: None,
             digests: Default::default(),
             layers: None,
+            unversioned: TileSet::default(),
+            named_digest: None,
+            top: Top::Unproved,
         }
     }
 
     /// `None` if the version has none that this release can use.
     pub fn of(parent: &Parent) -> Result<Option<Index>, OutputError> {
         let decode = |bytes: Bytes| {
-            let (hash, body) = bytes.strip_prefix(&[FORMAT])?.split_first_chunk::<32>()?;
-            let (text, layers): (&[u8], _) =
-                postcard::from_bytes(Some(body).filter(|it| blake3::hash(it) == *hash)?).ok()?;
-            Some(Index { layers, ..serde_json::from_slice(&zstd::decode_all(text).ok()?).ok()? })
+            let (&format, rest) = bytes.split_first()?;
+            let (hash, body) = rest.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash)?;
+            let ((text, layers), rest): ((&[u8], _), _) = postcard::take_from_bytes(body).ok()?;
+            let top = match format {
+                FORMAT if parent.version.about[SEAL] == seal(hash) => postcard::from_bytes(rest).ok()?,
+                FLAT_FORMAT => Top::Flat,
+                _ => return None,
+            };
+            Some(Index { layers, top, ..serde_json::from_slice(&zstd::decode_all(text).ok()?).ok()? })
         };
         Ok(parent.read_extras(&[INDEX], u64::MAX)?.remove(0).and_then(decode))
     }
 
-    /// Completes it with the event that the map belongs to, and gives its name and its content.
-    pub fn finish(mut self, report: &Value, layers: Option<Inventory>) -> (String, Bytes) {
+    /// Keeps the parent's versions of the model's and the guide's files, after an update with named changes that has solved
+    /// these tiles. So the next update without any still finds what the user has left out.
+    pub fn inherit_versions(&mut self, parent: &Index, solved: impl Iterator<Item = TileId>) {
+        self.named_digest = self.layers.as_deref().map(InputLayer::digest_of_named);
+        self.unversioned = BTreeSet::from_iter(parent.unversioned.iter().chain(solved)).into_iter().collect();
+        self.layers = self.layers.take().zip(parent.layers.as_ref()).map(|(own, old)| {
+            let inherited = old.iter().filter(|layer| layer.can_be_named()).cloned();
+            inherited.chain(own.into_iter().filter(|layer| !layer.can_be_named())).collect()
+        });
+    }
+
+    /// Writes it, with the event that the map belongs to and the nodes above its `leaves`, as parts of a version.
+    ///
+    /// The `tree` is that of the parent, or an empty one. All other leaves among the parts are stored already.
+    pub fn publish(
+        mut self,
+        report: &Value,
+        (mut tree, leaves): (Tree, Vec<(Corner, Leaf)>),
+        version: &seamline_publish::Draft,
+        contents: &mut Contents,
+    ) -> Result<(), OutputError> {
+        let with_corner = |part: &Part| match part {
+            Part::InPlace(Area::Extras, name) => corner_in(name).zip(Some(part.clone())),
+            _ => None,
+        };
+        let (corners, stored): (Vec<_>, Vec<_>) = contents.parts.iter().filter_map(with_corner).unzip();
+        let heads = version.heads(&stored, Leaf::HEAD_BYTES_MAX)?.into_iter().map(Leaf::parse);
+        let as_file = |(corner, leaf): &(Corner, Leaf)| (leaf_name(*corner), leaf.content.clone());
+        let mut files = Vec::from_iter(leaves.iter().map(as_file));
+        if tree.replace(corners.into_iter().zip(heads).chain(leaves)).is_some() {
+            let (top, nodes) = tree.finish();
+            self.top = Top::Node(top);
+            files.extend(nodes);
+        }
+        let body = self.encode(report);
+        let hash = *blake3::hash(&body).as_bytes();
+        files.push((INDEX.into(), [&[FORMAT], &hash[..], &body].concat().into()));
+        contents.parts.extend(put(version, &files)?);
+        contents.about[SEAL] = seal(&hash).into();
+        Ok(())
+    }
+
+    fn encode(mut self, report: &Value) -> Vec<u8> {
         self.status = Status::deserialize(&report["status"]).ok();
         let keys = ["digest", if self.map.min_pixels.is_empty() { "digest" } else { "written_digest" }];
         // A proof is about the labels, whatever their codes.
         let digest = |key: &str| report[key].as_str().and_then(Digest::parse);
         let of_codes = digest(crate::sourced::CODES_DIGEST).unwrap_or_default();
         self.digests = keys.map(|key| digest(key).map_or(String::new(), |it| it.without(of_codes).to_string()));
-        let layers = layers.and_then(Inventory::wait);
         let text = zstd::encode_all(&serde_json::to_vec(&self).expect("it is JSON")[..], 9).expect("there is memory");
-        let body = postcard::to_stdvec(&(Bytes::from(text), layers)).expect("it is plain data");
-        (INDEX.into(), [&[FORMAT], &blake3::hash(&body).as_bytes()[..], &body].concat().into())
+        postcard::to_stdvec(&(Bytes::from(text), self.layers, self.top)).expect("it is plain data")
+    }
+
+    pub fn has_tree(&self) -> bool {
+        matches!(self.top, Top::Node(_))
     }
 
     /// `None` if the map was fetched before its small patches were merged.
@@ -175,62 +247,33 @@ impl Index {
     }
 }
 
-/// By the names of the sections.
-type Heads<'a> = BTreeMap<&'a str, (Fingerprint, Total)>;
+fn seal(hash_of_index: &[u8; 32]) -> String {
+    format!("{:.32}", blake3::Hash::from_bytes(*hash_of_index).to_hex())
+}
 
-/// Those of a version, unless it has no whole proof of its own.
-pub(crate) fn section_heads(version: &Parent) -> Result<Option<Heads<'_>>, OutputError> {
-    let found = read_heads(version, version.names(Area::Extras).collect())?;
-    let is_its_own = match recorded_seal(version) {
-        Some(seal) => seal == seal_of(&found),
+/// The heads of the sections of a [flat](Top::Flat) proof, unless that is not wholly its version's own. Its seal is the sum of
+/// the hashes of all its files' names and heads.
+pub(super) fn flat_heads(version: &Parent) -> Result<Option<Vec<(Corner, Leaf)>>, OutputError> {
+    let names = Vec::from_iter(version.names(Area::Extras));
+    let heads = version.read_extras(&names, Section::HEAD_BYTES)?;
+    let found = Vec::from_iter(names.into_iter().zip(heads).filter_map(|(name, head)| Some((name, head?))));
+    let hash = |(name, head): &(&str, Bytes)| {
+        let hash = blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), head);
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    };
+    let is_its_own = match version.version.about[SEAL].as_str() {
+        Some(seal) => seal == format!("{:032x}", found.iter().map(hash).fold(0, u128::wrapping_add)),
         // An earlier release has recorded only the files' tags, which all change when a map moves to other storage.
         None => version.has_its_extras_as_written()? || !version.is_as_written()?,
     };
     let sections = found.into_iter().filter(|&(name, _)| name != INDEX);
-    let heads: Option<Heads> = sections.map(|(name, head)| Some((name, Section::head(&head)?))).collect();
+    let heads: Option<Vec<_>> = sections.map(|(name, head)| Some((corner_in(name)?, Leaf::parse(head)))).collect();
     Ok(heads.filter(|heads| is_its_own && !heads.is_empty()))
 }
 
-/// The first bytes of those of some files that a version has.
-fn read_heads<'a>(version: &Parent, names: Vec<&'a str>) -> Result<Vec<(&'a str, Bytes)>, OutputError> {
-    let heads = version.read_extras(&names, Section::HEAD_BYTES)?;
-    Ok(names.into_iter().zip(heads).filter_map(|(name, head)| Some((name, head?))).collect())
-}
-
-fn seal_of(heads: &[(&str, impl AsRef<[u8]>)]) -> Seal {
-    let hash = |name: &str, head: &[u8]| blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), head);
-    let number = |hash: blake3::Hash| u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-    heads.iter().map(|(name, head)| std::num::Wrapping(number(hash(name, head.as_ref())))).sum()
-}
-
-fn recorded_seal(version: &Parent) -> Option<Seal> {
-    u128::from_str_radix(version.version.about[SEAL].as_str()?, 16).ok().map(std::num::Wrapping)
-}
-
-/// Records the seal of a version's own extras, together with those that it is yet to inherit from a parent.
-pub(super) fn seal(
-    version: &seamline_publish::Draft,
-    parent: Option<&Parent>,
-    contents: &mut Contents,
-) -> Result<(), OutputError> {
-    let extra =
-        |part| if let &Part::InPlace(Area::Extras, ref name) = part { Some((&**name, part.clone())) } else { None };
-    let (names, parts): (Vec<_>, Vec<_>) = contents.parts.iter().filter_map(extra).unzip();
-    // Any machine may have written them, so they are read back.
-    let own = version.read_heads(&parts, Section::HEAD_BYTES)?;
-    let mut seal = seal_of(&Vec::from_iter(names.iter().copied().zip(own)));
-    if let Some(parent) = parent {
-        let of_files = |names| read_heads(parent, names).map(|heads| seal_of(&heads));
-        seal += recorded_seal(parent).map_or_else(|| of_files(parent.names(Area::Extras).collect()), Ok)?;
-        seal -= of_files(names)?;
-    }
-    contents.about[SEAL] = format!("{seal:032x}").into();
-    Ok(())
-}
-
 /// Writes some extras of a version.
-pub(super) fn put(version: &seamline_publish::Draft, extras: &[(String, Bytes)]) -> Result<Vec<Part>, OutputError> {
-    const AT_ONCE: usize = 16;
+fn put(version: &seamline_publish::Draft, extras: &[(String, Bytes)]) -> Result<Vec<Part>, OutputError> {
+    const AT_ONCE: usize = 64;
     version.make_room_for(&Part::InPlace(Area::Extras, INDEX.into()))?;
     side_by_side(extras, AT_ONCE, |(name, content)| {
         let part = Part::InPlace(Area::Extras, name.clone());
@@ -267,6 +310,8 @@ pub(super) struct SectionWriter {
     assembler: Option<ProofAssembler>,
     /// If so, it has no others at work beside it, as the writers of a raster's pieces have.
     is_alone: bool,
+    /// That of its own tiles, if its part is one square.
+    tally: Option<Tally>,
 }
 
 fn on_threads<T: Sync, R: Send>(seams: &[T], work: &(dyn Fn(&T) -> R + Sync)) -> Vec<R> {
@@ -280,7 +325,7 @@ fn on_threads<T: Sync, R: Send>(seams: &[T], work: &(dyn Fn(&T) -> R + Sync)) ->
 impl SectionWriter {
     pub fn new(config: LabelConfig, tiling: Tiling, part: Rect, prover: Option<SeamProver>) -> SectionWriter {
         let assembler = prover.clone().map(|prover| ProofAssembler::new(prover, Default::default()));
-        SectionWriter { config, tiling, part, prover, assembler, is_alone: false }
+        SectionWriter { config, tiling, part, prover, assembler, is_alone: false, tally: None }
     }
 
     pub fn of_array(index: &Index) -> SectionWriter {
@@ -313,11 +358,19 @@ impl SectionWriter {
         }
     }
 
-    /// Once all tiles have come: the name and the content of the section of each square of this side.
-    pub fn finish(mut self, side: usize) -> impl Iterator<Item = (String, Bytes)> {
+    /// Takes the labels of a tile. It must get those of all or of none.
+    pub fn count(&mut self, tile: Rect, labels: &[Label], hole: Option<Label>) {
+        let tally = self.tally.get_or_insert_default();
+        if begins_in(tile, self.part) {
+            tally.add(&Tally::of(tile, labels, hole));
+        }
+    }
+
+    /// Once all tiles have come: the leaf of each square of this side.
+    pub fn finish(mut self, side: usize) -> impl Iterator<Item = (Corner, Leaf)> {
         rects::parts(self.part, side, side).map(move |square| {
             let section = self.assembler.as_mut().map(|it| it.section(tiles_of(self.tiling, square)).encode());
-            (section_name(square), section.unwrap_or(NO_SECTION.into()))
+            (corner_of(square), Leaf::new(self.tally.as_ref(), section.as_deref().unwrap_or(NO_SECTION)))
         })
     }
 }

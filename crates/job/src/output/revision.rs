@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use seamline_grid_labeling::{ProofAssembler, Section};
+use seamline_grid_labeling::ProofAssembler;
 use seamline_io::OutputError;
 use seamline_model::{Label, Rect, TileId, Tiling};
 use seamline_publish::{Contents, Log, Parent};
-use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, rects, section_name, together};
+use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, rects, together};
 use serde_json::{Value, json};
 
 use super::confidence::{Confidence, Measure};
 use super::labels::{PublishedLabels, check_unedited, is_unedited};
 use super::proof::{Index, pixels_with_data, tiles_of};
+use super::tally::Tally;
+use super::tree::{Corner, Leaf, Tree, corner_of};
 use super::{Destination, Layer, Written, garbled};
 use crate::update::Update;
 use crate::{About, Conditionals, Map, Task};
@@ -135,6 +137,13 @@ impl Revising<'_> {
         name_of(&self.revision.update, report)
     }
 
+    /// Gives the next version's index what it keeps of the parent's.
+    pub fn hand_down(&self, index: &mut Index) {
+        if self.revision.update.is_named {
+            index.inherit_versions(&self.index, self.revision.woken.keys().copied());
+        }
+    }
+
     /// The next version of an array.
     pub fn array(&self, version: &seamline_publish::Draft) -> Result<Contents, OutputError> {
         let PublishedLabels::Array(array) = &self.labels else { unreachable!("its ending says that it is one") };
@@ -191,21 +200,27 @@ impl Revising<'_> {
         Ok(contents)
     }
 
-    /// The sections that have changed, by their names. By now all that OUT keeps of the parent has been copied, so an
+    /// The parent's tree, and the leaves that have changed. By now all that OUT keeps of the parent has been copied, so an
     /// edit that has come in the meantime is found too.
-    pub fn sections(&self, version: &seamline_publish::Draft) -> Result<Vec<(String, Bytes)>, OutputError> {
+    pub fn leaves(&self, version: &seamline_publish::Draft) -> Result<(Tree, Vec<(Corner, Leaf)>), OutputError> {
         let (Revision { update, tiling, map, woken, path, threads }, index) = (self.revision, &self.index);
         let with_firsts =
             |&tile: &TileId| tiling.neighbours(tile).filter(|it| !it.0.is_first()).map(|it| it.1).chain([tile]);
         let touched =
             BTreeSet::from_iter(woken.keys().flat_map(with_firsts)).into_iter().map(|tile| index.square_of(tile));
-        let squares = BTreeMap::from_iter(touched.map(|square| (section_name(square), square)));
+        let squares = BTreeMap::from_iter(touched.map(|square| (corner_of(square), square)));
+        let damaged = || version.log.unusable("its proof is damaged");
+        let read = || {
+            let mut tree = Tree::of(&self.parent, index)?.ok_or_else(damaged)?;
+            let old = tree.leaves(&self.parent, &squares.keys().copied().collect())?.ok_or_else(damaged)?;
+            Ok::<_, OutputError>((tree, old))
+        };
+        let check = || check_unedited(&self.parent.afresh(), index, update.origin().total, *threads);
+        let (checked, found) = together(check, read);
+        let (tree, old) = checked.and(found)?;
         let mut proofs = BTreeMap::new();
-        let names = Vec::from_iter(squares.keys().map(String::as_str));
-        let check = || check_unedited(&self.parent, index, update.origin().total, *threads);
-        let (checked, sections) = together(check, || self.parent.read_extras(&names, u64::MAX));
-        for bytes in checked.and(sections)?.into_iter().flatten() {
-            proofs.extend(Section::decode(&bytes).ok_or_else(|| version.log.unusable("its proof is damaged"))?.tiles);
+        for leaf in old.values() {
+            proofs.extend(leaf.section().ok_or_else(damaged)?.tiles);
         }
         let mut assembler = ProofAssembler::new(update.prover().ok_or_else(|| garbled(path, TileId(0)))?, proofs);
         for (&tile, output) in woken {
@@ -216,7 +231,26 @@ impl Revising<'_> {
             }
             assembler.add_merged(tile, map.merged(output));
         }
-        let encode = |(name, square)| (name, assembler.section(tiles_of(*tiling, square)).encode());
-        Ok(squares.into_iter().map(encode).collect())
+        let revise = |(corner, square)| {
+            let tally = old.get(&corner).map_or(Some(Tally::default()), Leaf::tally);
+            let tally = tally.filter(|_| matches!(self.labels, PublishedLabels::Raster(_)));
+            let tally = tally.map(|tally| self.recounted(square, tally)).transpose()?;
+            Ok((corner, Leaf::new(tally.as_ref(), &assembler.section(tiles_of(*tiling, square)).encode())))
+        };
+        Ok((tree, squares.into_iter().map(revise).collect::<Result<_, OutputError>>()?))
+    }
+
+    /// The tally of a square, from that which it had in the parent.
+    fn recounted(&self, square: Rect, mut tally: Tally) -> Result<Tally, OutputError> {
+        let Revision { tiling, woken, threads, map, .. } = self.revision;
+        let tiles = Vec::from_iter(tiles_of(*tiling, square).filter(|tile| woken.contains_key(tile)));
+        let before = self.labels.read(&Vec::from_iter(tiles.iter().map(|&tile| tiling.rect(tile))), *threads)?;
+        let hole = map.hole(self.index.shape.labels);
+        for (tile, before) in tiles.into_iter().zip(before) {
+            let (rect, after) = self.revision.labels_of(tile, &woken[&tile])?;
+            tally.add(&Tally::of(rect, &after, hole));
+            tally.subtract(&Tally::of(rect, &before, hole));
+        }
+        Ok(tally)
     }
 }

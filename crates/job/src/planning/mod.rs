@@ -1,23 +1,26 @@
 //! Plans an update: finds where the inputs may have changed since a map was made, and packs what the tiles there inherit.
 
+mod named;
 mod refusals;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_grid_labeling::update::{Cause, Inheritance, Origin, members, within_reach};
-use seamline_grid_labeling::{Edges, Fingerprint, Section, TileProof, Total};
+use seamline_grid_labeling::{Edges, LabelConfig, TileProof, Total};
 use seamline_io::OutputError;
 use seamline_model::planes::{Scores, Values};
 use seamline_model::report::Status;
 use seamline_model::{Grid, InputError, Planes, Rect, TileId, Tiling};
-use seamline_publish::Parent;
-use seamline_raster::{Legend, Stamps, section_name, side_by_side, together};
+use seamline_publish::{Log, Parent};
+use seamline_raster::{Legend, Stamps, side_by_side, together};
 
 use crate::model::{InputLayer, Packed, Role};
-use crate::output::{Index, PublishedLabels, RESULT, check_unedited, missing_digest, section_heads};
-use crate::update::{PARENT_DIGEST, Plan, TileSet, UPDATE};
-use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
+use crate::output::{Corner, Index, PublishedLabels, RESULT, Tree, check_unedited, corner_of, missing_digest};
+use crate::update::{IS_NAMED, PARENT_DIGEST, Plan, TileSet, UPDATE};
+use crate::{BLOB_BYTES_MAX, Beginning, Focus, Goal, Model, Settings, Task};
+pub use named::Change;
 
 /// The heirs of about so many pixels make a batch, unless there would be too many batches.
 const BATCH_PIXELS: u64 = 4 << 20;
@@ -47,75 +50,93 @@ pub struct Planned {
     pub lacks_versions: bool,
 }
 
+/// What a command asks of an update.
+pub struct UpdateRequest<'a> {
+    /// The logs of its outputs, when it began.
+    pub beginning: &'a Beginning,
+    /// Those of its job.
+    pub settings: &'a Settings,
+    /// All changes of the model and the guide. Without any, their files are compared with the parent's.
+    pub changes: &'a [Change],
+    /// Whether it needs the whole model all the same, as it does for a confidence or a certificate.
+    pub needs_whole_model: bool,
+    /// On how many threads it may be planned.
+    pub threads: usize,
+}
+
+/// Which tiles take part in an update of one model.
+struct Scope {
+    grid: Arc<dyn Grid>,
+    is_outdated: bool,
+    /// Whether it goes by the user's word.
+    is_named: bool,
+    has_same_inputs: bool,
+    suspects: BTreeSet<TileId>,
+    debtors: BTreeSet<TileId>,
+    /// Whether every tile must be read, for its offset.
+    recounts: bool,
+    heirs: Vec<TileId>,
+}
+
 /// The parent's proof, as far as it has been read.
 struct Proof<'a> {
     parent: &'a Parent,
     index: &'a Index,
-    /// Those of all sections, by their names.
-    heads: BTreeMap<&'a str, (Fingerprint, Total)>,
-    read: BTreeSet<String>,
+    tree: Tree,
+    /// The squares whose leaves have been asked for.
+    read: BTreeSet<Corner>,
     tiles: BTreeMap<TileId, TileProof>,
 }
 
-/// Plans the update of the map that a command has found at OUT. The model gets that map's scales of contrast.
+/// Plans the update of the map that a command has found at OUT, and gives the model, with that map's scales of contrast.
+///
+/// `describe` may be told the only pixels that will be read.
 pub fn plan_update<E: From<InputError> + From<OutputError>>(
-    beginning: &Beginning,
-    model: &mut Model,
-    settings: &Settings,
-    threads: usize,
-) -> Result<Planned, E> {
+    UpdateRequest { beginning, settings, changes, needs_whole_model, threads }: UpdateRequest,
+    describe: impl Fn(Option<Focus>) -> Result<Model, E>,
+) -> Result<(Model, Planned), E> {
+    let whole = (changes.is_empty() || needs_whole_model).then(|| describe(None)).transpose()?;
     let log = beginning.log()?;
-    let Task::LabelGrid(config) = Task::new(Goal::Label, settings, &model.about())? else {
-        return Err(refusals::refusal(log, "only the labels of a grid can be").into());
-    };
+    whole.iter().try_for_each(|model| config_for::<E>(log, settings, model).map(drop))?;
     let parent = log.parent()?.ok_or_else(|| refusals::refusal(log, "Seamline has published no map there"))?;
     let index = Index::of(&parent)?.ok_or_else(|| refusals::no_proof(log))?;
     let unmerged = || refusals::refusal(log, "it was fetched before its small patches were merged");
-    let [reported, written_digest] = index.digests().ok_or_else(unmerged)?;
-    model.calibrate(index.map.calibration);
-    let about = model.about();
-    refusals::check_alike(log, &index, &Index::new(config, &about, index.section_side))?;
+    let ([reported, written_digest], tiling) = (index.digests().ok_or_else(unmerged)?, index.tiling());
+    let named = changes.iter().map(|change| change.pixels(&index)).collect::<Result<Vec<_>, _>>()?;
+    let named = (!named.is_empty()).then(|| Vec::from_iter(named.into_iter().flatten()));
+
+    let mut focus = named.as_ref().filter(|_| whole.is_none()).map(|rects| first_focus(tiling, rects));
+    let describe =
+        |focus: Option<_>| describe(focus.map(|rect| Focus { rect, calibration: Some(index.map.calibration) }));
+    let mut model = whole.map_or_else(|| describe(focus), Ok)?;
+    let check = |model: &mut Model| {
+        let config = config_for::<E>(log, settings, model)?;
+        model.calibrate(index.map.calibration);
+        Ok::<_, E>(refusals::check_alike(log, &index, &Index::new(config, &model.about(), index.section_side))?)
+    };
+    check(&mut model)?;
     let of_map = || together(|| Proof::open(&parent, &index), || parent.is_as_written());
-    let ((proof, is_as_written), layers) = together(of_map, || model.layers(index.cell()));
-    let (mut proof, tiling) = (proof?, index.tiling());
-    let grid = model.open()?.grid().expect("it is a grid").clone();
-    let edges = Edges::of(&*grid);
-    let fingerprints = || proof.heads.values().map(|head| head.0);
-    if fingerprints().any(|it| it.penalty != edges.fingerprint().penalty) {
-        return Err(refusals::refusal(log, "it was made with another penalty table").into());
-    }
-    let is_outdated = fingerprints().any(|it| it != edges.fingerprint())
-        // Before the release of this mark, merging heeded neither `never_beside` nor the classes that are ruled out.
-        || (!index.fills_holes && index.map.merging_reach() > 0)
-        || about.fraction_bits != index.fraction_bits
-        // The release of this mark has also rounded the scores of weights and of the filter anew.
-        || (!index.hashes_terms && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
-        || (!index.hashes_logits && matches!(first_scores(&*grid)?.values, Values::Bytes(..)))
-        || (!index.hashes_terms && has_other_hashes(&*grid, &about.map.legend)?);
+    let ((proof, is_as_written), mut layers) = together(of_map, || model.layers(index.cell()));
+    let mut proof = proof?;
+    // Pins, a flat area or the parent's debt may lead beyond the focus. It only ever grows.
+    let scope = loop {
+        let scope = proof.scope::<E>(&model, &layers?, named.as_deref())?;
+        let read = scope.heirs.iter().map(|&tile| tiling.rect(tile));
+        let wider =
+            focus.filter(|_| scope.is_named).map(|it| named::hull(read.chain(Some(it).filter(|it| it.area() > 1))));
+        if wider == focus {
+            break scope;
+        }
+        (focus, model) = (wider, describe(wider)?);
+        check(&mut model)?;
+        layers = model.layers(index.cell());
+    };
     if !is_as_written? {
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;
     }
-
     let digest = reported.merge(missing_digest(&parent, &index, proof.total(&TileSet::default()), threads)?);
-
-    let layers = layers?;
-    let all = || (0..tiling.tiles()).map(TileId);
-    let may_fill = layers.iter().any(|layer| [Role::Pins, Role::Previous].contains(&layer.role));
-    let has_other_model = !index.fills_holes && about.map.has_holes && may_fill;
-    let suspects = match index.layers.as_ref().filter(|_| !is_outdated && !has_other_model) {
-        Some(old) => suspects(tiling, model.corner(), [old, &layers]),
-        None => all().collect(),
-    };
-    // An upload gives the offset of each of its cells to one tile, which is the right one only if tiles are whole cells.
-    let is_regular = config.tile.is_multiple_of(256) || (config.tile.is_power_of_two() && config.tile >= 32);
-    let recounts = !is_regular && !model.files().is_empty();
-    let read_first = if recounts { all().collect() } else { suspects.clone() };
-    let debtors = proof.debtors(config.tolerance)?;
-    let seeds = BTreeSet::from_iter(read_first.union(&debtors).copied());
-    proof.read(widened(tiling, Vec::from_iter(seeds.iter().copied()), RINGS_ON_LAND).into_iter())?;
-    let heirs = within_reach(tiling, seeds.into_iter(), |tile| proof.is_flat(tile))?;
-    let heirs = widened(tiling, heirs, about.map.merging_reach().div_ceil(tiling.edge()));
-    proof.read(heirs.iter().flat_map(|&tile| tiling.neighbours(tile)).map(|(_, other)| other))?;
+    let Scope { grid, is_outdated, is_named, has_same_inputs, suspects, debtors, recounts, heirs } = scope;
+    let read_first = if recounts { (0..tiling.tiles()).map(TileId).collect() } else { suspects.clone() };
 
     let cause = |tile| Cause { is_suspect: suspects.contains(&tile), is_outdated, is_in_debt: debtors.contains(&tile) };
     let batch = ((BATCH_PIXELS / tiling.edge().pow(2)) as usize).clamp(1, 1024).max(heirs.len().div_ceil(BATCHES_MAX));
@@ -126,7 +147,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
         origin: Origin { version: parent.version.number, total: proof.total(&heirs), digest, recounts, undone },
         parent: parent.version.about[RESULT].as_str().unwrap_or_default().into(),
         written_digest,
-        edges: edges.encode(),
+        edges: Edges::of(&*grid).encode(),
         members: members.into_iter().collect(),
         heirs,
         suspects: read_first.into_iter().collect(),
@@ -140,14 +161,27 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
     // The release that has brought this mark has also let the classes' codes count in a report's digest.
     settings.extend((!index.keeps_masks).then(|| (PARENT_DIGEST.into(), reported.to_string().into())));
-    Ok(Planned {
-        settings,
-        blobs: batches.concat(),
-        undone_pins,
-        is_outdated,
-        has_same_inputs: suspects.is_empty(),
-        lacks_versions: index.layers.is_none(),
-    })
+    settings.extend(is_named.then(|| (IS_NAMED.into(), true.into())));
+    let (blobs, lacks_versions) = (batches.concat(), index.layers.is_none());
+    Ok((model, Planned { settings, blobs, undone_pins, is_outdated, has_same_inputs, lacks_versions }))
+}
+
+fn config_for<E: From<InputError> + From<OutputError>>(
+    log: &Log,
+    settings: &Settings,
+    model: &Model,
+) -> Result<LabelConfig, E> {
+    match Task::new(Goal::Label, settings, &model.about())? {
+        Task::LabelGrid(config) => Ok(config),
+        _ => Err(refusals::refusal(log, "only the labels of a grid can be").into()),
+    }
+}
+
+/// The pixels that an update of these rectangles reads on ordinary land. Without any it is one pixel, until the pins tell more.
+fn first_focus(tiling: Tiling, changed: &[Rect]) -> Rect {
+    let touched = changed.iter().flat_map(|rect| tiling.covering(rect.grown(1, tiling.shape().rect())));
+    let Ok(heirs) = within_reach(tiling, touched, |_| Ok::<_, std::convert::Infallible>(false));
+    named::hull(heirs.into_iter().map(|tile| tiling.rect(tile)))
 }
 
 fn first_scores(grid: &dyn Grid) -> Result<Scores, InputError> {
@@ -178,12 +212,23 @@ fn stamps_of(layers: &[InputLayer], role: Role) -> &Stamps {
 }
 
 /// The tiles within reach of what differs between two states of the inputs. The grid begins at their `corner`.
-fn suspects(tiling: Tiling, [top, left]: [u64; 2], [old, new]: [&[InputLayer]; 2]) -> BTreeSet<TileId> {
+///
+/// If the changes of the model and the guide are `named`, in the grid's own pixels, those two are not compared.
+fn suspects(
+    tiling: Tiling,
+    [top, left]: [u64; 2],
+    [old, new]: [&[InputLayer]; 2],
+    named: Option<&[Rect]>,
+) -> BTreeSet<TileId> {
     let (everywhere, window) =
         (Rect { top: 0, left: 0, height: 1 << 60, width: 1 << 60 }, Rect { top, left, ..tiling.shape().rect() });
     let dropped = old.iter().filter(|layer| new.iter().all(|other| other.role != layer.role));
     let mut tiles = BTreeSet::new();
-    for &InputLayer { role, reach, .. } in new.iter().chain(dropped) {
+    for layer @ &InputLayer { role, reach, .. } in new.iter().chain(dropped) {
+        if let Some(rects) = named.filter(|_| layer.can_be_named()) {
+            tiles.extend(rects.iter().flat_map(|rect| tiling.covering(rect.grown(reach, tiling.shape().rect()))));
+            continue;
+        }
         let differences = stamps_of(old, role).differences(stamps_of(new, role));
         for rect in differences.filter_map(|rect| rect.grown(reach, everywhere).intersection(window)) {
             tiles.extend(tiling.covering(Rect { top: rect.top - top, left: rect.left - left, ..rect }));
@@ -194,26 +239,76 @@ fn suspects(tiling: Tiling, [top, left]: [u64; 2], [old, new]: [&[InputLayer]; 2
 
 impl<'a> Proof<'a> {
     fn open(parent: &'a Parent, index: &'a Index) -> Result<Proof<'a>, OutputError> {
-        let heads = section_heads(parent)?.ok_or_else(|| refusals::no_proof(&parent.log))?;
-        Ok(Proof { parent, index, heads, read: BTreeSet::new(), tiles: BTreeMap::new() })
+        let mut tree = Tree::of(parent, index)?.ok_or_else(|| refusals::no_proof(&parent.log))?;
+        if index.has_tree() && !tree.is_sound(parent)? {
+            return Err(refusals::no_proof(&parent.log));
+        }
+        Ok(Proof { parent, index, tree, read: BTreeSet::new(), tiles: BTreeMap::new() })
+    }
+
+    /// Finds the tiles that may wake under a model with these layers, and reads their sections.
+    fn scope<E: From<InputError> + From<OutputError>>(
+        &mut self,
+        model: &Model,
+        layers: &[InputLayer],
+        named: Option<&[Rect]>,
+    ) -> Result<Scope, E> {
+        let (index @ Index { config, .. }, tiling, about) = (self.index, self.index.tiling(), model.about());
+        let grid = model.open()?.grid().expect("it is a grid").clone();
+        let fingerprint = Edges::of(&*grid).fingerprint();
+        if self.tree.fingerprints().any(|it| it.penalty != fingerprint.penalty) {
+            return Err(refusals::refusal(&self.parent.log, "it was made with another penalty table").into());
+        }
+        let is_outdated = self.tree.fingerprints().any(|it| it != fingerprint)
+            // Before the release of this mark, merging heeded neither `never_beside` nor the classes that are ruled out.
+            || (!index.fills_holes && index.map.merging_reach() > 0)
+            || about.fraction_bits != index.fraction_bits
+            // The release of this mark has also rounded the scores of weights and of the filter anew.
+            || (!index.hashes_terms && (model.weights_bytes() > 0 || index.map.calibration.filter_reach() > 0))
+            || (!index.hashes_logits && matches!(first_scores(&*grid)?.values, Values::Bytes(..)))
+            || (!index.hashes_terms && has_other_hashes(&*grid, &about.map.legend)?);
+
+        let all = || (0..tiling.tiles()).map(TileId).collect::<BTreeSet<_>>();
+        let may_fill = layers.iter().any(|layer| [Role::Pins, Role::Previous].contains(&layer.role));
+        let has_other_model = !index.fills_holes && about.map.has_holes && may_fill;
+        let old = index.layers.as_deref().filter(|_| !is_outdated && !has_other_model);
+        let differing = |named| old.map_or_else(all, |old| suspects(tiling, model.corner(), [old, layers], named));
+        let mut suspects = differing(named);
+        let is_as_last_named = || index.named_digest == Some(InputLayer::digest_of_named(layers));
+        let has_same_inputs = match named {
+            Some(_) => suspects.is_empty() || (is_as_last_named() && differing(Some(&[])).is_empty()),
+            None => {
+                suspects.extend(index.unversioned.iter());
+                suspects.is_empty()
+            }
+        };
+        // An upload gives the offset of each of its cells to one tile, which is the right one only if tiles are whole cells.
+        let is_regular = config.tile.is_multiple_of(256) || (config.tile.is_power_of_two() && config.tile >= 32);
+        let recounts = !is_regular && !model.files().is_empty();
+        let debtors = self.debtors(config.tolerance)?;
+        let seeds = if recounts { all() } else { &suspects | &debtors };
+        self.read(widened(tiling, Vec::from_iter(seeds.iter().copied()), RINGS_ON_LAND).into_iter())?;
+        let heirs = within_reach(tiling, seeds.into_iter(), |tile| self.is_flat(tile))?;
+        let heirs = widened(tiling, heirs, about.map.merging_reach().div_ceil(tiling.edge()));
+        self.read(heirs.iter().flat_map(|&tile| tiling.neighbours(tile)).map(|(_, other)| other))?;
+        let is_named = named.is_some() && old.is_some();
+        Ok(Scope { grid, is_outdated, is_named, has_same_inputs, suspects, debtors, recounts, heirs })
     }
 
     /// Reads the sections of some tiles.
     fn read(&mut self, tiles: impl Iterator<Item = TileId>) -> Result<(), OutputError> {
         let unknown = tiles.filter(|tile| !self.tiles.contains_key(tile));
-        let names = Vec::from_iter(
-            unknown.map(|it| section_name(self.index.square_of(it))).filter(|it| self.read.insert(it.clone())),
-        );
-        for bytes in
-            self.parent.read_extras(&Vec::from_iter(names.iter().map(String::as_str)), u64::MAX)?.into_iter().flatten()
-        {
-            self.tiles.extend(Section::decode(&bytes).ok_or_else(|| refusals::no_proof(&self.parent.log))?.tiles);
+        let corners = unknown.map(|tile| corner_of(self.index.square_of(tile)));
+        let corners = corners.filter(|&corner| self.read.insert(corner)).collect();
+        let damaged = || refusals::no_proof(&self.parent.log);
+        for leaf in self.tree.leaves(self.parent, &corners)?.ok_or_else(damaged)?.into_values() {
+            self.tiles.extend(leaf.section().ok_or_else(damaged)?.tiles);
         }
         Ok(())
     }
 
     fn is_flat(&mut self, tile: TileId) -> Result<bool, OutputError> {
-        if !self.read.contains(&section_name(self.index.square_of(tile))) {
+        if !self.read.contains(&corner_of(self.index.square_of(tile))) {
             self.read(widened(self.index.tiling(), vec![tile], RINGS_AT_SEA).into_iter())?;
         }
         Ok(self.tiles.get(&tile).is_some_and(|proof| proof.is_flat))
@@ -221,12 +316,11 @@ impl<'a> Proof<'a> {
 
     /// That of the whole map. Its worst tile is none of the `heirs`.
     fn total(&self, heirs: &TileSet) -> Total {
-        let unread = self.heads.iter().filter(|(name, _)| !self.read.contains(**name)).map(|(_, head)| head.1);
         let of_tile = |(&tile, proof): (&TileId, &TileProof)| match heirs.number(tile) {
             Some(_) => proof.total(tile).without_worst(),
             None => proof.total(tile),
         };
-        unread.chain(self.tiles.iter().map(of_tile)).fold(Total::default(), Total::merge)
+        self.tiles.iter().map(of_tile).fold(self.tree.total_without(&self.read), Total::merge)
     }
 
     /// If the parent was cut short of the tolerance: its worst tiles, with several times the debt that the map has.

@@ -40,6 +40,10 @@ impl TileSet {
         end.is_some_and(|end| end <= tiles)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = TileId> {
+        (0..self.count()).map(|number| self.tile(TileId(number)))
+    }
+
     pub fn tile(&self, TileId(number): TileId) -> TileId {
         let run = self.0.partition_point(|&(_, count)| count <= number);
         TileId(self.0[run].0 + (number - self.before(run)))

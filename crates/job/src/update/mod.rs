@@ -21,6 +21,9 @@ pub(crate) const UPDATE: &str = "update";
 /// That of [`Update::parent_digest`].
 pub(crate) const PARENT_DIGEST: &str = "parent_digest";
 
+/// That of [`Update::is_named`].
+pub(crate) const IS_NAMED: &str = "is_named";
+
 const BATCHES_KEPT: usize = 4;
 
 /// With the model, all that decides an update's answer.
@@ -32,6 +35,9 @@ pub struct Update {
     /// The digest that the parent has reported, if its release made digests in another way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) parent_digest: Option<String>,
+    /// Whether its user has named what has changed, so that the model's and the guide's other files were not looked at.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_named: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +77,8 @@ impl Update {
     pub fn in_place_of(&self, mut settings: crate::Settings) -> crate::Settings {
         settings.insert(UPDATE.into(), serde_json::json!(self.plan));
         settings.extend(self.parent_digest.clone().map(|digest| (PARENT_DIGEST.into(), digest.into())));
+        settings.remove(IS_NAMED);
+        settings.extend(self.is_named.then(|| (IS_NAMED.into(), true.into())));
         settings
     }
 

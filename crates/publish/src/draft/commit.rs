@@ -121,7 +121,7 @@ impl Draft {
 
         let mut moved = Step { source: SHARED.into(), ..Step::default() };
         let mut sidecars = Step { source: self.source.clone(), ..Step::default() };
-        let mut in_place = [(Area::Pieces, Files::new()), (Area::Extras, Files::new())];
+        let mut in_place = [Area::Pieces, Area::Extras, Area::Originals].map(|area| (area, Files::new()));
         for (part, file) in contents.parts.iter().zip(stored) {
             let Some(file) = file.or_else(|| found.get(part.name_among(&placed)?).cloned()) else {
                 let (folder, path) = self.locate(part);
@@ -159,7 +159,6 @@ impl Draft {
                 parts: files::essential(&parts).count(),
                 bytes: files::bytes(&parts),
             });
-            plan.in_place.extend(parts);
         }
         let version = Version {
             author: self.author(),

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_io::{Finished, OutputError};
-use seamline_store::Place;
+use seamline_store::{Place, Tagged};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Files, Metadata};
@@ -20,7 +20,7 @@ use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
 use crate::placing::Receipts;
 use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
-use crate::storage::{Detail, MANY, Obstacle, Placed, both};
+use crate::storage::{Detail, MANY, Obstacle, Placed, both, each};
 use crate::upkeep::Installer;
 pub(crate) use commit::Proposal;
 
@@ -358,7 +358,7 @@ impl Draft {
 
     /// The folder of its pieces, as the index of a `.vrt` names it.
     pub fn path_of_pieces(&self) -> String {
-        format!("{}/{}", self.log.layout.area(Area::Pieces).file_name(), self.id())
+        self.log.layout.path_of_pieces(self.id())
     }
 
     /// The folder of the draft that has a part, and the part's path from there.
@@ -411,7 +411,7 @@ impl Draft {
             if open_at.is_none_or(|looked| looked <= ended) {
                 let (looked, (standing, state)) = (Instant::now(), self.trace()?);
                 if matches!(standing, Standing::Overtaken(_)) || state.withdrawn.contains(&self.id().claim.number) {
-                    let own = std::mem::take(&mut *self.receipts.lock().unwrap());
+                    let own = std::mem::take(&mut self.receipts.lock().unwrap().chunks);
                     self.log.take_back(&state, &self.claim, own);
                 }
                 if !matches!(standing, Standing::Open | Standing::Committed) {
@@ -429,7 +429,7 @@ impl Draft {
         let (storage, suffix) = (&self.log.storage, format!("/{path}"));
         let content = storage.sign(self.id(), content);
         if let Some((store, names)) = storage.placing().zip(self.claim.free_names.as_ref()) {
-            let note = |file| self.note(Receipts([(suffix.clone(), file)].into()));
+            let note = |file| self.receipts.lock().unwrap().chunks.insert(suffix.clone(), file);
             if self.write(|| Ok(store.place(names, &suffix, content.clone())?.map(note)))?.is_some() {
                 return Ok(());
             }
@@ -439,20 +439,48 @@ impl Draft {
 
     /// Those that it has for some parts.
     pub fn receipts_for(&self, parts: &[Part]) -> Receipts {
-        let Receipts(all) = &*self.receipts.lock().unwrap();
-        let with_tag = |suffix: String| all.get(&suffix).map(|file| (suffix, file.clone()));
-        Receipts(parts.iter().filter_map(Part::inner_suffix).filter_map(with_tag).collect())
+        let Receipts { chunks, heads } = &*self.receipts.lock().unwrap();
+        let with_tag = |suffix: String| chunks.get(&suffix).map(|file| (suffix, file.clone()));
+        let with_head = |suffix: String| heads.get(&suffix).map(|head| (suffix, head.clone()));
+        Receipts {
+            chunks: parts.iter().filter_map(Part::inner_suffix).filter_map(with_tag).collect(),
+            heads: parts.iter().map(Part::suffix).filter_map(with_head).collect(),
+        }
     }
 
     /// Takes those of another process that writes under its claim.
-    pub fn note(&self, Receipts(more): Receipts) {
-        self.receipts.lock().unwrap().0.extend(more);
+    pub fn note(&self, more: Receipts) {
+        let mut own = self.receipts.lock().unwrap();
+        own.chunks.extend(more.chunks);
+        own.heads.extend(more.heads);
+    }
+
+    /// Notes as much of an extra's beginning as its publisher [will want](Draft::heads).
+    pub fn note_head(&self, part: &Part, head: &[u8]) {
+        self.receipts.lock().unwrap().heads.insert(part.suffix(), Bytes::copy_from_slice(head));
+    }
+
+    /// The beginning of each of some extras. Of those that were stored without a receipt, it reads up to so many bytes.
+    pub fn heads(&self, parts: &[Part], bytes_max: u64) -> Result<Vec<Bytes>, OutputError> {
+        let (storage, failed) = (&self.log.storage, |cause| self.log.failed(cause));
+        let mut known = self.receipts_for(parts).heads;
+        let unknown = Vec::from_iter(parts.iter().filter(|part| !known.contains_key(&part.suffix())).cloned());
+        // Some stores refuse a range that reaches beyond an object's end.
+        let found = self.find(&unknown, Detail::Sizes).map_err(failed)?;
+        let read = |(part, file): &(&Part, Option<Tagged>)| {
+            let place = self.place_of(part);
+            let size = file.as_ref().ok_or_else(|| io::Error::other(format!("its part {place} is missing")))?.size;
+            let mut head = vec![0; size.min(bytes_max) as usize];
+            storage.open(&place, head.len() as u64)?.read_exact(&mut head).map(|()| (part.suffix(), head.into()))
+        };
+        known.extend(each(storage.width(), unknown.iter().zip(found), read).map_err(failed)?);
+        Ok(parts.iter().map(|part| known[&part.suffix()].clone()).collect())
     }
 
     /// The files at OUT, and which of them have been placed.
     fn look_at_out(&self, state: &State) -> io::Result<(Files, Placed)> {
         let found = self.log.storage.map(self.log.place(), Detail::Sizes)?;
-        let receipts = self.receipts.lock().unwrap().clone();
+        let receipts = self.receipts.lock().unwrap().chunks.clone();
         self.log.placed(state, &found, Some((self.id(), &receipts))).map(|placed| (found, placed))
     }
 
@@ -488,20 +516,23 @@ impl Draft {
         Ok(parts.iter().zip(staged).map(|(part, file)| file.is_some() || part.name_among(&placed).is_some()).collect())
     }
 
-    /// Looks for parts, with one listing for each folder. The `detail` is for those that stay in place.
-    pub(crate) fn find(&self, parts: &[Part], detail: Detail) -> io::Result<Vec<Option<seamline_store::Tagged>>> {
-        let mut listings: Vec<(Place, Files)> = Vec::new();
-        let mut found = Vec::new();
+    /// Looks for parts, with one listing for each folder. The `detail` is for pieces and extras.
+    pub(crate) fn find(&self, parts: &[Part], detail: Detail) -> io::Result<Vec<Option<Tagged>>> {
+        let mut folders = Vec::new();
         for part in parts {
-            let (folder, path) = self.locate(part);
-            if listings.iter().all(|(listed, _)| *listed != folder) {
-                let detail = if let Part::InPlace(..) = part { detail } else { Detail::Sizes };
-                listings.push((folder.clone(), self.log.storage.files(&folder, detail)?));
-            }
-            found
-                .push(listings.iter().find(|(listed, _)| *listed == folder).and_then(|(_, it)| it.get(&path).cloned()));
+            let detail = if let Part::InPlace(Area::Pieces | Area::Extras, _) = part { detail } else { Detail::Sizes };
+            let folder = (self.locate(part).0, detail);
+            folders.extend((!folders.contains(&folder)).then_some(folder));
         }
-        Ok(found)
+        let storage = &self.log.storage;
+        let listings = each(storage.width(), &folders, |(folder, detail)| storage.files(folder, *detail))?;
+        let look_up = |part| {
+            let (folder, path) = self.locate(part);
+            listings[folders.iter().position(|(listed, _)| *listed == folder).expect("it is listed")]
+                .get(&path)
+                .cloned()
+        };
+        Ok(parts.iter().map(look_up).collect())
     }
 
     /// Finishes the install, if it is committed, and says what has become of it then.

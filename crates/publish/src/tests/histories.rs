@@ -80,6 +80,16 @@ impl History {
         self.publish(&draft, answer).inspect_err(|_| draft.abandon())
     }
 
+    fn update(&self, process: &Process, piece: usize) -> Result<(), OutputError> {
+        let draft = self.claim(process)?;
+        let outcome = maps::update(&draft, piece);
+        self.testify(&draft, matches!(outcome, Ok(true)), false);
+        if !matches!(outcome, Ok(true)) {
+            draft.abandon();
+        }
+        outcome.map(drop)
+    }
+
     /// A node that publishes or cancels the job, and submits it if nobody has.
     fn node(&self, process: &Process, answer: u64, cancels: bool) -> Result<(), OutputError> {
         if self.job.lock().unwrap().is_none() {
@@ -194,9 +204,9 @@ impl History {
 }
 
 /// Gives the numbers of processes, of those that were killed, of commits, and of the user's files.
-fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
+fn run(seed: u64, is_in_a_store: bool, has_updates: bool) -> [usize; 4] {
     let mut random = Rng::with_seed(seed);
-    let name = random.choice(NAMES).unwrap();
+    let name = if has_updates { "map.vrt" } else { random.choice(NAMES).unwrap() };
     let habits = Habits {
         ignores_conditions_of_puts: false,
         ignores_conditions_of_copies: random.u8(..3) == 0,
@@ -213,6 +223,10 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
     };
     for _ in 0..random.u8(..3) {
         site.publish(random.u64(..ANSWERS));
+    }
+    if has_updates {
+        site.publish(random.u64(..ANSWERS));
+        (0..random.u8(1..4)).for_each(|_| assert!(maps::update(&site.claim(), random.usize(..)).unwrap()));
     }
     let history = Arc::new(History::at(site));
     // About the calls that one writer makes.
@@ -237,6 +251,8 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
     let check = || {
         let killed = world.run(roles.len(), 2 * u64::from(length), |number, process| {
             let outcome = match roles[number] {
+                (0..4 | 6 | 7, piece) if has_updates => history.update(process, piece as usize),
+                (8, _) if has_updates => return history.restore(process).unwrap_or_default(),
                 (0..6, answer) => history.command(process, answer),
                 (role @ 6..11, answer) => history.node(process, answer, role == 10),
                 _ => return history.restore(process).unwrap_or_default(),
@@ -266,8 +282,8 @@ pub fn seeds(count: u64) -> std::ops::Range<u64> {
     variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(count), |seed| seed..seed + 1)
 }
 
-fn run_many(is_in_a_store: bool) {
-    let counts = each(4, seeds(400), |&seed| Ok(run(seed, is_in_a_store))).unwrap();
+fn run_many(count: u64, is_in_a_store: bool, has_updates: bool) {
+    let counts = each(4, seeds(count), |&seed| Ok(run(seed, is_in_a_store, has_updates))).unwrap();
     let [processes, killed, commits, files] = [0, 1, 2, 3].map(|kind| counts.iter().map(|it| it[kind]).sum::<usize>());
     println!(
         "{} histories: {processes} processes, {killed} killed, {commits} commits, {files} files by hand",
@@ -277,17 +293,23 @@ fn run_many(is_in_a_store: bool) {
 
 #[test]
 fn on_a_disk_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(false);
+    run_many(400, false, false);
 }
 
 #[test]
 fn in_a_store_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(true);
+    run_many(400, true, false);
+}
+
+#[test]
+fn with_shared_pieces_out_is_always_a_whole_version_and_nothing_is_lost() {
+    run_many(100, false, true);
+    run_many(200, true, true);
 }
 
 #[test]
 fn a_late_installer_removes_its_copies_though_others_lie_beside_them() {
     for seed in [958, 8956, 11644] {
-        run(seed, true);
+        run(seed, true, false);
     }
 }

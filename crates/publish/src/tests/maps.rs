@@ -242,6 +242,41 @@ pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
     Ok(contents)
 }
 
+/// Replaces a `.vrt`'s piece by one with the same answer, and hands on the others. It does nothing to an edited map.
+pub fn update(draft: &Draft, piece: usize) -> Result<bool, OutputError> {
+    let parent = match draft.log.parent() {
+        Err(OutputError::Unusable(_)) => None,
+        parent => parent?,
+    };
+    let Some(parent) = parent else { return Ok(false) };
+    if !parent.is_as_written()? {
+        return Ok(false);
+    }
+    let (name, text) = ((piece % PIECES).to_string(), parent.version.about.to_string());
+    let mut contents = Contents { about: parent.version.about.clone(), ..Contents::default() };
+    let put = |part: Part, text: &str| {
+        draft.make_room_for(&part)?;
+        draft.put(&part, &mut text.as_bytes(), text.len() as u64).map(|()| part)
+    };
+    let mut write = || {
+        for area in [Area::Pieces, Area::Originals] {
+            contents.parts.push(put(Part::InPlace(area, name.clone()), &text)?);
+        }
+        let (names, own) = ((0..PIECES).map(|piece| piece.to_string()), draft.path_of_pieces());
+        let shared = parent.pass_on_pieces(names.clone().filter(|it| *it != name), true, draft, &mut contents)?;
+        let index: String = names.map(|name| format!("{}/{name}\n", shared.get(&name).unwrap_or(&own))).collect();
+        contents.parts.push(put(Part::File, &index)?);
+        parent.afresh().is_as_written()
+    };
+    if !write().map_err(|error| parent.unless_replaced(error))? {
+        return Ok(false);
+    }
+    let answer = parent.version.about.as_u64().unwrap();
+    contents.metadata.extend(sidecar_of(answer).map(|text| (AUXILIARY.into(), text.into())));
+    parent.bequeath(draft, &mut contents)?;
+    draft.commit(&contents, &|_| Ok(())).map(|_| true)
+}
+
 /// Gives the draft that is to commit them, too.
 pub fn write_if_open(draft: &Draft, answer: u64) -> Result<(Draft, Contents), OutputError> {
     let draft = if answer == STAGED_ANSWER { draft.clone() } else { placing(draft)? };

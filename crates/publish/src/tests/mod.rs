@@ -7,5 +7,6 @@ mod groups;
 mod histories;
 mod maps;
 mod rule;
+mod sharing;
 mod versions;
 mod world;

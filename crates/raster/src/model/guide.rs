@@ -104,6 +104,11 @@ impl Guide {
         })
     }
 
+    /// The same without the sample, for a model that is to be [calibrated](super::Scored::calibrate).
+    pub fn uncalibrated(name: &str, window: Window) -> Result<Guide, InputError> {
+        Ok(Guide { raster: Raster::describe_for(name, window)?.into_image()?, sharpness: 0.0, mean_square: 0.0 })
+    }
+
     /// Where the guide has no data, it shows no edge. Edges that do not lie `within` the second rectangle are left as they are.
     pub(super) fn fill_edges(
         &self,

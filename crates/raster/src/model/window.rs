@@ -15,7 +15,7 @@ use crate::georef::PIXELS_APART_MAX;
 /// A rectangle on the ground, in a raster's own CRS: left, bottom, right and top.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Bounds([f64; 4]);
+pub struct Bounds(pub(crate) [f64; 4]);
 
 struct Windowed {
     grid: Arc<dyn Grid>,
@@ -28,6 +28,14 @@ pub fn windowed(grid: Arc<dyn Grid>, window: Rect) -> Arc<dyn Grid> {
 }
 
 impl Bounds {
+    /// Those of a whole raster with this transform.
+    pub fn of_grid([x, a, b, y, d, e]: [f64; 6], extent: Rect) -> Bounds {
+        let (width, height) = (extent.width as f64, extent.height as f64);
+        let [[left, right], [bottom, top]] = [(x, a * width, b * height), (y, d * width, e * height)]
+            .map(|(start, across, down)| [f64::min, f64::max].map(|end| start + end(across, 0.0) + end(down, 0.0)));
+        Bounds([left, bottom, right, top])
+    }
+
     /// The pixels of a raster that it touches, or why there are none.
     pub fn pixels(self, georef: &Georef, extent: Rect) -> Result<Rect, String> {
         let [left, bottom, right, top] = self.0;

@@ -14,13 +14,14 @@ pub(super) enum BlockKind {
     Compressed { level: usize, top: u64, left: u64, bytes: Bytes },
     /// The piece's part of the first overview whose blocks it shares with other pieces.
     Overview { rect: Rect, pixels: Bytes },
-    /// The piece's section of the map's proof.
-    Section(Bytes),
+    /// The piece's section of the map's proof, and the length of its head.
+    Section(Bytes, usize),
 }
 
 impl Block {
-    /// Each piece of an output that [has a proof](Output::has_proof) needs one of these.
-    pub fn section(content: Bytes) -> Block {
-        Block(BlockKind::Section(content))
+    /// Each piece of an output that [has a proof](Output::has_proof) needs one of these. The publisher is told its first
+    /// bytes, so that it need not read them back.
+    pub fn section(content: Bytes, head_bytes: usize) -> Block {
+        Block(BlockKind::Section(content, head_bytes))
     }
 }

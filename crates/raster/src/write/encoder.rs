@@ -6,7 +6,7 @@ use seamline_model::Rect;
 
 use super::assembler::BlockAssembler;
 use super::pyramid::{self, Pyramid};
-use super::{Block, BlockKind, Output, zarr};
+use super::{Block, BlockKind, Output, blank, zarr};
 use crate::{Format, rects};
 
 /// Takes each pixel of a piece once. It holds the least if they come in [Z order](super::z_order).
@@ -62,7 +62,9 @@ impl Encoder {
                 let mut blocks = Vec::new();
                 assembler.add(part, values, |chunk @ Rect { top, left, .. }, values| {
                     if chunk.intersection(self.piece).is_some_and(|chunk| self.output.is_written(chunk)) {
-                        let bytes = zarr::encode_chunk(&values, &self.output.product).into();
+                        let encode = || zarr::encode_chunk(&values, &self.output.product);
+                        let blank = blank::encoded(&self.output.product, Format::Zarr, &values, encode);
+                        let bytes = blank.unwrap_or_else(|| encode().into());
                         blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     }
                     Ok(())

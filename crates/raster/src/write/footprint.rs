@@ -1,11 +1,11 @@
 //! How much ground a map has labels for, so that a trial on a small area does not take its place unasked.
 
 use seamline_io::access;
-use seamline_model::InputError;
+use seamline_model::{InputError, Rect};
 use seamline_store::Place;
 
 use super::refusals::unless_invalid;
-use crate::{Header, Raster};
+use crate::{Bounds, Header, Raster};
 
 /// A grid, and how much of it a map covers.
 #[derive(Clone, Copy)]
@@ -41,10 +41,9 @@ impl Footprint {
 
     /// The grid's limits along both axes, and the area of a pixel.
     fn ground(&self) -> Option<([[f64; 2]; 2], f64)> {
-        let (height, width, [x, a, b, y, d, e]) = (self.frame.0 as f64, self.frame.1 as f64, self.frame.2?);
-        let limits = [(x, a * width, b * height), (y, d * width, e * height)].map(|(start, across, down)| {
-            [start + across.min(0.0) + down.min(0.0), start + across.max(0.0) + down.max(0.0)]
-        });
-        Some((limits, (a * e - b * d).abs()))
+        let (height, width, transform @ [_, a, b, _, d, e]) =
+            (self.frame.0 as usize, self.frame.1 as usize, self.frame.2?);
+        let [left, bottom, right, top] = Bounds::of_grid(transform, Rect { top: 0, left: 0, height, width }).0;
+        Some(([[left, right], [bottom, top]], (a * e - b * d).abs()))
     }
 }

@@ -23,9 +23,6 @@ type Slot = Arc<Mutex<Option<Arc<StoredCog>>>>;
 
 const FILES_KEPT_OPEN: usize = 32;
 
-/// So many blocks of a COG are asked of a store at a time.
-const REQUESTS_AT_ONCE: usize = 128;
-
 /// So many blocks are copied at a time.
 const BLOCKS_AT_ONCE: usize = 256;
 
@@ -144,35 +141,56 @@ impl PublishedMap {
         Ok(slot.clone())
     }
 
-    fn block(&self, block: Rect) -> Result<Vec<u8>, OutputError> {
-        let output @ Output { product, format, .. } = &self.output;
-        let packed = if *format == Format::Zarr {
-            let place = self.chunks.get(&zarr::chunk_path(product, (block.top, block.left)));
-            let read =
-                |place: &Place| place.open()?.ok_or_else(|| place.changed()).and_then(|it| it.read(0..it.size()));
-            output.reading(|| place.map(read).transpose())?
-        } else {
-            let file = self.file_of(block);
-            let (row, column) = ((block.top - file.top) as usize, (block.left - file.left) as usize);
-            let number = row / block.height * file.width.div_ceil(block.width) + column / block.width;
-            self.cog(file)?.map(|cog| output.reading(|| cog.object.read(cog.levels[0][number].clone()))).transpose()?
+    fn chunk(&self, chunk: Rect) -> Result<Vec<u8>, OutputError> {
+        let place = self.chunks.get(&zarr::chunk_path(&self.output.product, (chunk.top, chunk.left)));
+        let read = |place: &Place| place.open()?.ok_or_else(|| place.changed()).and_then(|it| it.read(0..it.size()));
+        self.unpacked(self.output.reading(|| place.map(read).transpose())?)
+    }
+
+    /// The values of a block or a chunk that is stored like this, or was left out.
+    fn unpacked(&self, packed: Option<Bytes>) -> Result<Vec<u8>, OutputError> {
+        let (output @ Output { product, format, .. }, side) = (&self.output, self.block_side());
+        let decode = |packed: Bytes| product.decode(&packed, side, *format == Format::Zarr);
+        packed.map_or_else(|| Ok(product.blank(side)), decode).map_err(|cause| output.failed(cause))
+    }
+
+    /// Some blocks of a `.tif` or a `.vrt`, as they are stored. Those that lie close together in a file share a request.
+    fn stored_blocks(&self, blocks: &[Rect], threads: usize) -> Result<Vec<(Rect, Option<Bytes>)>, OutputError> {
+        let mut by_file = BTreeMap::<_, Vec<Rect>>::new();
+        for (&block, file) in blocks.iter().map(|block| (block, self.file_of(*block))) {
+            by_file.entry((file.top, file.left)).or_default().push(block);
+        }
+        let read = |blocks: &Vec<Rect>| {
+            let file = self.file_of(blocks[0]);
+            let Some(cog) = self.cog(file)? else { return Ok(blocks.iter().map(|&block| (block, None)).collect()) };
+            let range = |block: &Rect| {
+                let (row, column) = ((block.top - file.top) as usize, (block.left - file.left) as usize);
+                cog.levels[0][row / block.height * file.width.div_ceil(block.width) + column / block.width].clone()
+            };
+            let packed = self.output.reading(|| cog.object.read_all(&Vec::from_iter(blocks.iter().map(range))))?;
+            Ok::<Vec<_>, OutputError>(blocks.iter().copied().zip(packed.into_iter().map(Some)).collect())
         };
-        let decode = |packed: Bytes| product.decode(&packed, block.height, *format == Format::Zarr);
-        packed.map_or_else(|| Ok(product.blank(block.height)), decode).map_err(|cause| output.failed(cause))
+        let threads = if let Place::Url(_) = self.output.place { threads.max(FILES_KEPT_OPEN) } else { threads };
+        Ok(side_by_side(&Vec::from_iter(by_file.into_values()), threads, read)?.concat())
     }
 
     /// The labels of each of some rectangles. Each block is decoded once.
     pub fn labels(&self, wanted: &[Rect], threads: usize) -> Result<Vec<Vec<u8>>, OutputError> {
         let all = Vec::from_iter(wanted.iter().map(|rect| Mutex::new(vec![NO_CLASS; rect.area()])));
-        let is_far = matches!(self.output.place, Place::Url(_)) && self.output.format != Format::Zarr;
-        let threads = if is_far { threads.max(REQUESTS_AT_ONCE) } else { threads };
-        side_by_side(&blocks_touching(wanted.iter().copied(), self.block_side()), threads, |&block| {
-            let values = self.block(block)?;
+        let share_out = |block: Rect, values: Vec<u8>| {
             for (&rect, labels) in wanted.iter().zip(&all).filter(|(rect, _)| rect.intersection(block).is_some()) {
                 rects::copy((&values, block), (&mut labels.lock().unwrap(), rect), 1);
             }
-            Ok(())
-        })?;
+        };
+        let blocks = blocks_touching(wanted.iter().copied(), self.block_side());
+        if self.output.format == Format::Zarr {
+            side_by_side(&blocks, threads, |&chunk| self.chunk(chunk).map(|values| share_out(chunk, values)))?;
+        } else {
+            let stored = self.stored_blocks(&blocks, threads)?;
+            side_by_side(&stored, threads, |(block, packed)| {
+                self.unpacked(packed.clone()).map(|it| share_out(*block, it))
+            })?;
+        }
         Ok(all.into_iter().map(|labels| labels.into_inner().unwrap()).collect())
     }
 
@@ -187,9 +205,9 @@ impl PublishedMap {
         }
         let edit = Edit { rects: &rects, ..edit };
         let blocks = blocks_touching(edit.rects.iter().copied(), self.block_side());
-        let mut parts = Vec::new();
+        let mut contents = map.contents(vec![Part::File], provenance);
         if output.format == Format::Zarr {
-            return Ok(map.contents(self.revise_chunks(map, &blocks, edit)?, provenance));
+            return Ok(Contents { parts: self.revise_chunks(map, &blocks, edit)?, ..contents });
         }
         draft.make_room_for(&Part::File)?;
         if output.format == Format::Tiff {
@@ -197,28 +215,30 @@ impl PublishedMap {
         } else {
             let squares = blocks_touching(edit.rects.iter().copied(), product.piece_side());
             let own = Vec::from_iter(squares.into_iter().map(|square| self.file_of(square)));
-            parts = side_by_side(&own, edit.threads, |&piece| {
-                let part = Part::InPlace(Area::Pieces, vrt::piece_name(piece));
+            side_by_side(&own, edit.threads, |&piece| {
                 let within = blocks.iter().copied().filter(|block| block.intersection(piece).is_some());
                 let cog = self.revised_cog(
                     piece,
                     within.collect(),
                     Edit { threads: edit.threads.div_ceil(own.len()), ..edit },
                 )?;
-                draft.make_room_for(&part)?;
-                map.put_cog(&part, &cog, &Provenance::new()).map(|()| part)
+                output.cogs_of(piece).iter().try_for_each(|part| draft.make_room_for(part))?;
+                map.put_piece(piece, &cog)
             })?;
-            let pieces =
-                Vec::from_iter(product.pieces().into_iter().filter(|it| own.contains(it) || self.has_piece(*it)));
-            if let Some(parent) = &self.parent {
-                let others = pieces.iter().filter(|piece| !own.contains(piece));
-                parts.extend(parent.copy_pieces(others.map(|&piece| vrt::piece_name(piece)), draft)?);
-            }
-            let index = vrt::index(product, &pieces, &draft.path_of_pieces(), provenance);
+            contents.parts.extend(own.iter().flat_map(|&piece| output.cogs_of(piece)));
+            let corners = BTreeSet::from_iter(own.iter().map(|piece| (piece.top, piece.left)));
+            let is_own = |piece: &Rect| corners.contains(&(piece.top, piece.left));
+            let pieces = Vec::from_iter(product.pieces().into_iter().filter(|it| is_own(it) || self.has_piece(*it)));
+            let others = pieces.iter().filter(|piece| !is_own(piece)).map(|&piece| vrt::piece_name(piece));
+            let pass_on =
+                |parent: &Parent| parent.pass_on_pieces(others, output.keeps_originals(), draft, &mut contents);
+            let (shared, folder) =
+                (self.parent.as_ref().map(pass_on).transpose()?.unwrap_or_default(), draft.path_of_pieces());
+            let with_folder = |piece| (piece, &**shared.get(&vrt::piece_name(piece)).unwrap_or(&folder));
+            let index = vrt::index(product, &Vec::from_iter(pieces.iter().copied().map(with_folder)), provenance);
             draft.put(&Part::File, &mut index.as_bytes(), index.len() as u64)?;
         }
-        parts.push(Part::File);
-        Ok(map.contents(parts, provenance))
+        Ok(contents)
     }
 
     fn has_piece(&self, piece: Rect) -> bool {
@@ -229,7 +249,7 @@ impl PublishedMap {
         let (draft, product) = (&map.draft, &self.output.product);
         draft.make_room_for(&Part::Inner(zarr::chunk_path(product, (0, 0))))?;
         let own = side_by_side(blocks, edit.threads, |&block| {
-            let (mut values, path) = (self.block(block)?, zarr::chunk_path(product, (block.top, block.left)));
+            let (mut values, path) = (self.chunk(block)?, zarr::chunk_path(product, (block.top, block.left)));
             (edit.repaint)(block, &mut values)?;
             draft.put_chunk(path.clone(), zarr::encode_chunk(&values, product).into()).map(|()| path)
         })?;

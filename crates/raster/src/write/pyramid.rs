@@ -9,7 +9,8 @@ use seamline_model::Rect;
 use tiff_core::Predictor;
 
 use super::assembler::BlockAssembler;
-use super::{Block, BlockKind, Content, Product};
+use super::{Block, BlockKind, Content, Product, blank};
+use crate::Format;
 
 /// Some levels of some part of an image.
 pub(super) struct Pyramid {
@@ -56,11 +57,15 @@ impl Pyramid {
         let extent = assembler.extent;
         let mut halves = Vec::new();
         assembler.add(rect, values, |block, values| {
-            let bytes = compress(&self.product, &values).into();
+            let blank = blank::encoded(&self.product, Format::Tiff, &values, || compress(&self.product, &values));
+            let is_blank = blank.is_some();
+            let bytes = blank.unwrap_or_else(|| compress(&self.product, &values).into());
             blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
             if has_overview {
                 let part = block.intersection(extent).expect("a block has pixels");
-                halves.push((halved(part), shrink(&self.product, part, &values)));
+                let half_bytes = halved(part).area() * self.product.content.pixel_bytes();
+                let half = if is_blank { values[..half_bytes].to_vec() } else { shrink(&self.product, part, &values) };
+                halves.push((halved(part), half));
             }
             Ok(())
         })?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Arg;
-use seamline_job::Destination;
+use seamline_job::{Change, Destination};
 use serde::Deserialize;
 
 /// What any of them comes to.
@@ -18,6 +18,7 @@ pub struct Files {
     pub overwrite: bool,
     pub require_converged: bool,
     pub update: bool,
+    pub changed: Vec<Change>,
 }
 
 impl Files {
@@ -88,6 +89,14 @@ pub struct Label {
     /// Start from the map at OUT, which the same command has made, and solve only where the inputs have changed since
     #[arg(long)]
     update: bool,
+
+    // Off by default, since the update then takes your word, and misses any other change until one runs without it. It saves
+    // listing the model and the guide, which at 8 terapixels takes 65,000 requests. Turn it on for a huge input in a store. See
+    // journal/an-update-that-costs-what-it-changes.md.
+    /// With --update, look at the model and the guide only here: TOP,LEFT,HxW of the map, LEFT,BOTTOM,RIGHT,TOP, or a
+    /// mosaic's file. It may be repeated. Give the word pins if neither has changed
+    #[arg(long, value_name = "WHERE", allow_hyphen_values = true)]
+    changed: Vec<Change>,
 
     // Off by default, since it reads the input again: on the synthetic survey it costs 1.4 to 1.6 times the job's CPU
     // time. It finds wrong pixels with an area under the ROC curve of 0.8. Turn it on to choose what to check or
@@ -170,8 +179,8 @@ pub fn for_marginals(flag: Arg) -> Arg {
 }
 
 impl From<Label> for Files {
-    fn from(Label { model, output, update, confidence, trust_map, certificate }: Label) -> Files {
-        Files { model, output, update, confidence, trust_map, certificate, ..Files::default() }
+    fn from(Label { model, output, update, changed, confidence, trust_map, certificate }: Label) -> Files {
+        Files { model, output, update, changed, confidence, trust_map, certificate, ..Files::default() }
     }
 }
 

@@ -287,6 +287,7 @@ impl JobOptions {
         if on.detach {
             refuse_any(&needs_the_client, "cannot be used with --detach; leave it out")?;
         }
+        refuse_any(&[("changed", !files.changed.is_empty() && !files.update)], "is for an update; give --update too")?;
         if files.output.is_none() {
             refuse_any(&[("update", files.update)], "starts from the map at OUT; give --output too")?;
             refuse_any(

@@ -1,11 +1,12 @@
 //! `--update`: plans it, and tells the user what they might not expect.
 
-use seamline_job::{Beginning, InPlace, Model, Planned, Task, plan_update};
+use seamline_job::{Beginning, InPlace, Model, Planned, Reading, Task, UpdateRequest, plan_update};
 use seamline_node::Client;
 use seamline_node::api::{BestView, Error, JobId};
 use serde_json::json;
 
 use super::{JobOptions, Outcome};
+use crate::commands::describe;
 use crate::commands::results::Answer;
 use crate::failure::Failure;
 use crate::frontend::Frontend;
@@ -72,12 +73,20 @@ impl JobOptions {
         Ok(Some(Outcome::Finished(answer_in_place(in_place, best, frontend).into())))
     }
 
-    /// The settings and the blobs of the job's request. An update starts from the version in the logs that it has read.
-    pub(super) fn plan(&self, beginning: Option<&Beginning>, model: &mut Model) -> Result<Planned, Failure> {
-        let Some(beginning) = beginning.filter(|_| self.files.update) else {
-            return Ok(Planned { settings: self.settings.clone(), ..Planned::default() });
+    /// The job's model, and the settings and the blobs of its request. An update starts from the version in the logs that it has read.
+    pub(super) fn plan(&self, beginning: Option<&Beginning>, reading: &Reading) -> Result<(Model, Planned), Failure> {
+        let JobOptions { files, settings, .. } = self;
+        let with_focus = |focus| {
+            let mut reading = reading.clone();
+            reading.map.focus = focus;
+            describe(&files.model, &reading, self.goal, settings)
         };
-        plan_update::<Failure>(beginning, model, &self.settings, self.threads())
+        let Some(beginning) = beginning.filter(|_| files.update) else {
+            return Ok((with_focus(None)?, Planned { settings: settings.clone(), ..Planned::default() }));
+        };
+        let needs_whole_model = [&files.confidence, &files.trust_map, &files.certificate].iter().any(|it| it.is_some());
+        let (changes, threads) = (&files.changed, self.threads());
+        plan_update(UpdateRequest { beginning, settings, changes, needs_whole_model, threads }, with_focus)
     }
 }
 

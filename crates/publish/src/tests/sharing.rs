@@ -1,0 +1,62 @@
+//! Generated histories of one person who updates a `.vrt`, edits its pieces in place, and brings versions back.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+
+use super::bucket::{Habits, Server};
+use super::histories::{ANSWERS, seeds};
+use super::maps::{self, Calls, Site};
+use crate::{Area, Kept};
+
+/// The texts of the pieces at OUT.
+fn shown(site: &Site) -> Vec<String> {
+    site.views()[0].iter().map(|piece| site.read(piece).unwrap()).collect()
+}
+
+/// Gives the number of restores that had to make pieces anew.
+fn run(seed: u64) -> usize {
+    let mut random = Rng::with_seed(seed);
+    let site = match random.bool() {
+        true => Site::in_store("map.vrt", Server::new(Habits::default(), random.fork())),
+        false => Site::on_disk("map.vrt", Calls::All),
+    };
+    // What each version that was written with originals showed when it was replaced.
+    let (mut last_shown, mut edits, mut rebuilt) = (BTreeMap::<u64, Vec<String>>::new(), Vec::new(), 0);
+    site.publish(0);
+    for step in 0..24 {
+        let (log, before) = (site.log(), shown(&site));
+        let current = log.current().unwrap().clone();
+        let mut pieces = current.folders.iter().filter(|folder| folder.area == Area::Pieces);
+        let has_originals = pieces.all(|folder| current.has_folder(Area::Originals, folder.draft));
+        last_shown.insert(current.number, before.clone());
+        match random.u8(..8) {
+            0 => drop(site.publish(random.u64(..ANSWERS))),
+            1..4 => drop(maps::update(&site.claim(), random.usize(..)).unwrap()),
+            // A copy that was made without originals shares its pieces with the version that it is a copy of.
+            4..6 if has_originals => {
+                let (piece, text) = (random.usize(..before.len()), format!("by hand {step}"));
+                assert!(site.write(&site.views()[0][piece], &text, true));
+                edits.retain(|earlier| *earlier != before[piece]);
+                edits.push(text);
+            }
+            _ => {
+                let mut kept = log.versions().unwrap();
+                kept.retain(|it| matches!(it.kept, Kept::Previous | Kept::SetAside));
+                let Some(kept) = random.choice(&kept) else { continue };
+                let version = kept.version.as_ref().unwrap();
+                rebuilt += usize::from(!log.salvage(version).unwrap().spoilt.is_empty());
+                log.restore(kept).unwrap();
+                assert_eq!(shown(&site), last_shown[&version.number], "history {seed}, step {step}");
+            }
+        }
+        let all = site.texts_in(&site.out.parent());
+        assert!(edits.iter().all(|edit| all.contains(edit)), "history {seed} has lost an edit in step {step}");
+    }
+    rebuilt
+}
+
+#[test]
+fn no_edit_of_a_shared_piece_reaches_another_version_or_is_lost() {
+    assert!(seeds(200).map(run).sum::<usize>() > 0);
+}

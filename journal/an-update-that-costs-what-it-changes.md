@@ -78,13 +78,13 @@ A blank block or chunk is compressed once in a process, and its overview is not 
 
 So the tree saves a read for each piece, sharing a write for each, and the name most of the time, which went into the search for samples in so sparse an input. The whole job at 41 gigapixels made 1,823 writes, or 44 a gigapixel. The listings grow with the first updates, each of which adds folders, until a whole area is listed at once. Most reads at 41 gigapixels were single blocks of the map, which now share requests.
 
-The frame of 8 terapixels was not run.
+The frame of 8 terapixels was not run. A first job on 65,536 x 4,599,808 pixels, nearly all without data, did not end within seven minutes on three threads of the loaded machine.
 
 ## Evidence
 
 - The histories of killed and frozen writers now also run with updates that share pieces: `with_shared_pieces_out_is_always_a_whole_version_and_nothing_is_lost`.
 - `no_edit_of_a_shared_piece_reaches_another_version_or_is_lost` holds each restore to what that version last showed.
-- `tests/publishing/test_large_updates.py` holds a tree of two levels to a fresh count and the map's own score. `SEAMLINE_TEST_EDITS=100` makes that many edits.
+- `tests/publishing/test_large_updates.py` holds a tree of two levels to a fresh count and the map's own score. `SEAMLINE_TEST_EDITS=100` makes that many edits, and passed once for the `.vrt`. That frame is too large for a certificate, which `tests/test_updates.py` checks after 100 edits of a small map.
 
 ## What is left
 

@@ -38,6 +38,8 @@ Z-order keeps each row group and each file compact on the ground, so a reader wi
 
 **Zones are filled by scanlines in the engine.** Burning them into a raster first would take GDAL and one core again, and could not let zones overlap. Both zones along a border compute its crossings from the same ordered ends, so they share no pixel and leave none out.
 
+**A published map's areas come from its index,** which has each class's pixels and centroid in each square. The pixel at the centroid stands for all, which is exact where sizes are linear. So `_recorded.py` asks for finer squares until they are so to within 0.001%, and otherwise the pixels are read.
+
 ## Figures
 
 The first two tables are from `benches/polygons.py`, in the `quick` profile, on a machine of 32 cores with a load of about 90. So only CPU time means much. It includes about 1.5 s for starting Python, of which 0.7 s are OpenBLAS's threads, which spin when NumPy is imported.
@@ -86,11 +88,13 @@ On the idle machine, OpenBLAS's spinning took 3.3 of each run's CPU seconds abov
 **The roofline.** A pixel must be inflated, at about 0.7 ns, and each vertex is 16 bytes of WKB that zstd takes about 80 ns to compress. On the loaded machine that is 7 ns for a pixel of this map, against the 15 that it takes. On the idle one it takes 10. In a profile zstd has a third of the time, tracing a sixth, finding runs 7%, rings 8% and sorting 3%.
 At 10 ns a pixel, 8 terapixels take 22 core-hours, or 0.006 cents a gigapixel.
 
-**A wrong guess.** Asking of each piece whether it has data seemed cheap enough. In a frame of 8 terapixels with 250 megapixels of data it took 45 CPU seconds, for 8 million tasks. Whole squares without files are now passed over.
+**A wrong guess.** Asking of each piece whether it has data seemed cheap enough. In a frame of 8 terapixels with 250 megapixels of data it took 45 CPU seconds, for 8 million tasks. Whole squares without files are now passed over, and tracing that frame takes 7 s. The first attempt left rims waiting for pieces that never came, which the assertion at the end of the joiner caught.
 
 ## What is left
 
 - **`--cluster`.** A piece's task is already a pure function, and its rims are small. But a job's outputs pass through its log and its client, which a country's 2 TB of Parquet should not. Each node would have to take a large square, write that square's files to the store, and hand on only its unfinished patches. The rule for cutting a huge patch must then follow the squares, and the lattices must travel with the job.
 - **A folder in a store.** There is no rename there, so it needs the log of versions, with the files as its parts.
+- **`sample` and `--zones` do not use the index yet.** `sample` counts the whole map once, on all threads, and then reads only its points' pieces. To draw the same points with an index as without, it must number pixels in Z-order, and the index's squares must hold exactly their own pixels. Zones could take the counts of the squares that lie wholly inside them.
+- **`sheets`** has GDAL write each sheet from NumPy, at about 30 ns a pixel. It should use the engine's writer of COGs, and one commit for all sheets.
 - **Starting Python** takes 0.4 s of wall time at best, which hides the gain of more threads on maps below a few gigapixels.
 - **Memory.** The corners of unfinished patches go to the disk, but about 200 bytes stay for each patch along the pieces that are yet to come. That follows the map's side, and not its area. `sample` keeps 16 bytes for each class in each 4 megapixels.

@@ -17,8 +17,9 @@ from ._chunks import Array, Window
 from ._errors import BadInput
 from ._ground import library
 from ._legends import Legend
-from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Map, Pieces, new_layer
+from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Amounts, Map, Pieces, check_threads, new_layer
 from ._polygons import Features, Place
+from ._recorded import recorded_amounts
 from ._reprojection import brought
 from ._zones import Zones
 
@@ -30,9 +31,6 @@ RARE_POINTS = 50
 POINTS_MIN = 2
 # `sample` counts in squares of so many windows each way.
 SAMPLE_SPAN = 2
-
-# The pixels and the hectares of each code.
-Amounts = dict[int, tuple[int, float | None]]
 
 
 def areas(
@@ -61,18 +59,21 @@ def areas(
         raise BadInput(f"there are no zones to have the field {zone_field!r}; give their file too")
     if zones is not None and reference:
         raise BadInput("reference points estimate the areas of a whole map, and not of zones; give only one of the two")
-    source = Map(labels, legend)
-    pieces = Pieces([source], threads)
+    check_threads(threads)
     if zones is not None:
+        source = Map(labels, legend)
         districts = Zones(zones, zone_field, layer, source.ground, trust_input)
         amounts: list[Amounts] = [{} for _ in districts.names]
-        for zone, code, pixels, hectares in pieces.totals(districts.polygons):
+        for zone, code, pixels, hectares in Pieces([source], threads).totals(districts.polygons):
             amounts[zone][code] = pixels, hectares
         named = zip(districts.names, amounts, strict=True)
         return {"zones": [{"zone": name, "classes": classes_of(source, own)} for name, own in named]}
 
+    source = Map(labels, legend, is_only_a_grid=not reference)
     points = Points(source, Features(reference, field, layer, source.codebook)) if reference else None
-    whole = {code: (pixels, hectares) for _, code, pixels, hectares in pieces.totals()}
+    if (whole := recorded_amounts(source)) is None:
+        source = source if reference else Map(labels, legend)
+        whole = {code: (pixels, hectares) for _, code, pixels, hectares in Pieces([source], threads).totals()}
     classes = classes_of(source, whole, points.true.tolist() if points else ())
     return {"classes": classes} | (points.estimate(classes) if points else {})
 

@@ -30,13 +30,17 @@ NO_DATA = CODES - 1
 SQUARE_METRES_PER_HECTARE = 10_000
 THREADS_MAX = 1024
 
+# The pixels and the hectares of each code.
+Amounts = dict[int, tuple[int, float | None]]
+
 
 class Map:
     """A raster of one band of class codes."""
 
-    def __init__(self, name: Place, legend: Legend | None = None) -> None:
+    def __init__(self, name: Place, legend: Legend | None = None, is_only_a_grid: bool = False) -> None:
+        """If it `is_only_a_grid`, its files are not listed, and it cannot be read."""
         self.name = os.fspath(name)
-        self.reader = _native.Reader(self.name)
+        self.reader = _native.Reader(self.name, is_only_a_grid)
         if self.reader.shape[0] != 1:
             raise BadInput(f"{self.name} has {self.reader.shape[0]} bands; give a map, which has one of class codes")
         self.ground = Ground.of(self.reader)
@@ -78,8 +82,7 @@ class Pieces:
     """
 
     def __init__(self, maps: list[Map], threads: int | None, span: int = 1) -> None:
-        if threads is not None and not 1 <= operator.index(threads) <= THREADS_MAX:
-            raise BadInput(f"there cannot be {threads} threads; give from 1 to {THREADS_MAX}")
+        check_threads(threads)
         self.maps, self.side = maps, span * WINDOW_SIDE
         self.ground = max((source.ground for source in maps), key=lambda ground: (bool(ground.crs), ground.is_placed))
         self.engine = _native.Pieces([(source.reader, source.is_255_a_class) for source in maps], threads, self.side)
@@ -88,6 +91,11 @@ class Pieces:
         """Each zone and key that has pixels, with their number and their hectares. Without zones, all are in zone 0."""
         with pixel_areas(self.ground, self.side) as areas:
             return self.engine.totals(areas, zones)
+
+
+def check_threads(threads: int | None) -> None:
+    if threads is not None and not 1 <= operator.index(threads) <= THREADS_MAX:
+        raise BadInput(f"there cannot be {threads} threads; give from 1 to {THREADS_MAX}")
 
 
 def layer_name(stem: str) -> str:

@@ -342,3 +342,38 @@ def test_sheets_replace_nothing_unasked_and_never_their_map():
         with pytest.raises(seamline.BadInput, match=fault):
             seamline.sheets("map.tif", write_zones(halves[:1], [name]), "{name}.tif", overwrite=True)
     assert rasters.read("map.tif").ravel().tolist() == [1, 2]
+
+
+@pytest.mark.parametrize(
+    "ending, crs, pitch, is_recorded",
+    [
+        ("tif", "EPSG:32633", 1, True),
+        ("vrt", "EPSG:4326", 1e-4, True),
+        ("zarr", None, 1, True),
+        ("tif", "EPSG:4326", 0.1, False),
+    ],
+)
+def test_the_areas_of_an_unedited_map_are_those_of_its_pixels_without_a_read(
+    monkeypatch, ending, crs, pitch, is_recorded
+):
+    logits, legend = (
+        rasters.speckled(1, 300, 280, 3)[1],
+        {"classes": [{"name": f"c{it}", "value": it} for it in (4, 255, 300)]},
+    )
+    logits[:, 50:90, :70] = np.nan
+    corner = (5e5, 4e6) if crs == "EPSG:32633" else (10, 60)
+    place = {"crs": crs, "transform": rasterio.Affine(pitch, 0, corner[0], 0, -pitch, corner[1])}
+    name = f"map.{ending}"
+    seamline.label(rasters.write("scores.tif", logits, **place), name, scores="logits", smoothing=0, legend=legend)
+    codes = seamline._maps.Map(name).read(seamline._chunks.Window(0, 0, 300, 280))
+    wanted = seamline.areas(rasters.write("copy.tif", codes, nodata=65535, **place), legend=legend)["classes"]
+    assert sum(it["pixels"] for it in wanted) == 300 * 280 - 40 * 70
+    with monkeypatch.context() as patch:
+        if is_recorded:
+            patch.delattr("seamline._maps.Pieces.totals")
+        found = seamline.areas(name)["classes"]
+    assert found == [it | {"hectares": crs and pytest.approx(it["hectares"], rel=1e-6)} for it in wanted]
+    if ending == "tif":
+        with rasterio.open(name, "r+", IGNORE_COG_LAYOUT_BREAK="YES") as file:
+            file.write(np.full((300, 280), 4, np.uint16), 1)
+        assert pixels_of(seamline.areas(name)["classes"]) == {4: 300 * 280}

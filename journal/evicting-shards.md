@@ -37,6 +37,8 @@ One node of 128 MiB labeled 40,000 tiles with reloads, to the digest of one proc
 - I expected the directive to wake every shard in round 17, when it first arrives. A default directive is encoded as nothing, so it does not.
 - The first version evicted only down to the whole room. A full cache then left nothing for a brief job's task to overtake a long one, and a node that took over a dead node's shards loaded them one at a time.
 - A shard that has just been sealed is the last in line, but is not durable for another second. It would have been spilled and then have stayed on the disk. Spilling now prefers the shards that cannot be evicted, and a spilled shard's file is deleted once its log is durable.
+- The first version looked through all shards in memory for a victim, at every step of the node. The simulator does not count such time. A real node of 1,000 MiB with 32,768 shards spent three quarters of its protocol thread there, and made no progress. The shards that may go are now in an index. To prefer fewer shards, whose claims would leave that node more room, changed nothing: it could not have held a larger one of the worst data.
+- That node then reloaded only seven shards a second. I had counted each log at its worst size, 64 MB where it had 9 kB, so one was asked for at a time. A runner now knows its log's length, and up to 32 more are on their way. That made it 95 a second.
 
 ## A job that solves is not paused
 After an outage of the store, a job was shown as paused until it had saved another round, since [a willingness to try is no evidence](a-pause-for-lost-input.md). For a country that is the rest of the hour. A long job has now also resumed if it still finishes tiles 4 s after it was placed, by when a vain attempt has failed.

@@ -129,3 +129,6 @@ random test caught the first four, and the transcript of a rejoining the fifth.
 **Not covered by the fence:** a majority of the roster that has lost its disks, or has old ones, while it is cut off from
 everybody who remembers. To those nodes it is the cluster's first day. The fence also does not keep a new store from lacking what
 the old one confirmed: that took [four more fixes](the-small-side.md).
+
+## A tiny job's wait for a new leader
+With three core nodes, a worker and a store that takes 100 ms, a tiny job that needs 0.7 s took 0.85 to 1.95 s when the leader had just been killed (four tries), and 5.1 s when it had just been frozen (two). No other job ran, and the machine had a load of 100. Nothing was changed for that. Cut links, and the same beside a huge job, have yet to be measured.

@@ -202,6 +202,8 @@ fn seeds_that_once_failed_pass() {
         20_270_816_505,
         // A second submission in a node's log of etcd replaced the cancelled one in its mirror (A55).
         20_270_856_128,
+        // Two disks that had been dead replaced their sound copies of an upload at the same moment (X720).
+        32_900_000_390,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
@@ -219,6 +221,8 @@ fn seeds_that_once_found_a_wrong_check_or_a_node_that_never_left_pass() {
         20_270_116_204,
         510_001_259,
         16_510_001_949,
+        // No disk had a log of etcd left, and yet etcd was expected back.
+        256_200_000_269,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

@@ -41,7 +41,7 @@ impl Node {
             worker.log_reloaded(cx, world, of, log);
         }
         for (of, until) in std::mem::take(&mut outbox.confirmed) {
-            worker.note_durable(cx, world, of, until);
+            worker.note_durable(cx, of, until);
         }
         for of in std::mem::take(&mut outbox.broken) {
             worker.restart(cx, world, of);

@@ -35,18 +35,25 @@ struct Account {
     next_step: Option<NextStep>,
     is_loading: bool,
     residence: Residence,
+    reloading_bytes: u64,
+    may_evict: bool,
+    is_asleep: bool,
     tile_bytes: u64,
     kept_bytes: u64,
 }
 
 impl Account {
     fn of(runner: &Runner, tile_bytes: u64) -> Account {
+        let is_reloading = matches!(runner.residence, Residence::Loading | Residence::Loaded);
         Account {
             next: runner.next,
             is_waiting: runner.is_waiting(),
             next_step: runner.next_step(),
             is_loading: runner.is_loading(),
             residence: runner.residence,
+            reloading_bytes: if is_reloading { runner.reload_bytes() } else { 0 },
+            may_evict: runner.may_evict(tile_bytes),
+            is_asleep: runner.is_asleep(),
             tile_bytes,
             kept_bytes: runner.kept_bytes(),
         }
@@ -86,9 +93,11 @@ pub struct Run {
     /// The shards that wait to load their logs, and how many are loading.
     waiting: BTreeSet<Shard>,
     loading: u64,
-    /// How many shards are evicted and have not asked for their logs, how many have, and whether any ever has.
+    /// The shards that may be evicted, each after whether it sleeps and its round. The last goes first.
+    pub evictable: BTreeSet<(bool, Round, Shard)>,
+    /// How many shards are evicted and have not asked for their logs, what those need that have, and whether any ever has.
     pub evicted: u64,
-    pub reloading: u64,
+    pub reloading_bytes: u64,
     pub has_reloaded: bool,
     /// Spilled borders that a node wants to be told again, until the worker takes note.
     pub owed_borders: Vec<(Shard, Address, Crossing)>,
@@ -136,8 +145,9 @@ impl Run {
             resident: BTreeSet::new(),
             waiting: BTreeSet::new(),
             loading: 0,
+            evictable: BTreeSet::new(),
             evicted: 0,
-            reloading: 0,
+            reloading_bytes: 0,
             has_reloaded: false,
             owed_borders: Vec::new(),
             tile_bytes: 0,
@@ -237,12 +247,15 @@ impl Run {
         if account.tile_bytes > 0 {
             self.resident.insert((account.next, shard));
         }
+        if account.may_evict {
+            self.evictable.insert((account.is_asleep, account.next, shard));
+        }
         if account.is_waiting {
             self.waiting.insert(shard);
         }
         self.loading += u64::from(account.is_loading);
         self.evicted += u64::from(account.residence == Residence::Evicted);
-        self.reloading += u64::from(matches!(account.residence, Residence::Loading | Residence::Loaded));
+        self.reloading_bytes += account.reloading_bytes;
         self.tile_bytes += account.tile_bytes;
         self.largest_shard = self.largest_shard.max(account.tile_bytes);
         self.kept_bytes += account.kept_bytes;
@@ -259,10 +272,11 @@ impl Run {
         };
         self.rounds.remove(&(account.next, shard));
         self.resident.remove(&(account.next, shard));
+        self.evictable.remove(&(account.is_asleep, account.next, shard));
         self.waiting.remove(&shard);
         self.loading -= u64::from(account.is_loading);
         self.evicted -= u64::from(account.residence == Residence::Evicted);
-        self.reloading -= u64::from(matches!(account.residence, Residence::Loading | Residence::Loaded));
+        self.reloading_bytes -= account.reloading_bytes;
         self.tile_bytes -= account.tile_bytes;
         self.kept_bytes -= account.kept_bytes;
     }
@@ -289,7 +303,7 @@ impl Run {
     }
 
     /// How many shards' logs would fit in some memory, and one in any case.
-    pub fn logs_within(&self, memory: u64) -> u64 {
+    fn logs_within(&self, memory: u64) -> u64 {
         let plan = &self.header.plan;
         let log_bytes = plan.for_worst_data().copy_bytes().min(plan.allowance.unwrap_or(u64::MAX));
         (memory / log_bytes.max(1)).max(1)

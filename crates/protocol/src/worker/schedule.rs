@@ -105,7 +105,7 @@ impl Worker {
         (self.cache_bytes, self.room, self.threads_max) = (budget.cache, budget.room, budget.threads_max);
         self.flood_bytes = budget.room + queue_bytes(cx.config.profile.memory);
         self.serve_next(cx);
-        self.evict(world, budget.overtaking);
+        self.evict(budget.overtaking);
         if self.bytes() > budget.room && self.spill(cx, budget.threads_max, disk_left) {
             return;
         }
@@ -218,7 +218,7 @@ impl Worker {
             self.turns.grant(run.contender(cx.config.profile.threads), self.threads_max as u32);
             return self.work_off_loan(cx, programs);
         }
-        let (memory_is_short, threads) = (self.memory_is_short(), self.threads_max);
+        let (memory_is_short, threads, in_sight) = (self.memory_is_short(), self.threads_max, self.shards_in_sight());
         let running = self.jobs_of_tasks().filter(|&other| other == job).count() as u32;
         let run = self.runs.get_mut(&job).filter(|run| running < run.tasks_max)?;
         let standing = world.view.standing(run.id).filter(|standing| standing.is_running())?;
@@ -235,10 +235,13 @@ impl Worker {
             !run.runner(shard).is_some_and(lacks_log)
                 && !self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)))
         };
-        let chore =
-            run.chores_with_room(cx, standing.frontier).find(|&shard| is_free(shard)).map(|shard| (shard, None));
+        let chore = run
+            .chores_with_room(cx, standing.frontier)
+            .take(in_sight)
+            .find(|&shard| is_free(shard))
+            .map(|shard| (shard, None));
         let tiles = || {
-            let stretch = run.territory(round?, None).find(|stretch| is_free(stretch.shard))?;
+            let stretch = run.territory(round?, None).take(in_sight).find(|stretch| is_free(stretch.shard))?;
             Some((stretch.shard, Some((round?, stretch.tiles))))
         };
         let (shard, tiles) = chore.or_else(tiles)?;

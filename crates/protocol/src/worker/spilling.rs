@@ -21,6 +21,9 @@ use crate::transport::message::{Message, SeamRound};
 /// Less than this is not worth a file.
 const SPILLED_BYTES_MIN: u64 = 1 << 10;
 
+/// So many shards are looked at for one that cannot be evicted instead.
+const CANDIDATES_MAX: usize = 256;
+
 /// What a disk operation is for.
 #[derive(Clone, PartialEq)]
 pub enum Move {
@@ -79,7 +82,7 @@ impl Worker {
             let runners = resident.filter_map(|&(_, shard)| Some((shard, run.runner(shard)?)));
             let mut idle = runners.filter(|(_, runner)| !runner.is_busy() && !runner.tiles.is_being_read());
             // The others will probably be evicted, once their entries are durable.
-            let unlogged = idle.clone().find(|(_, runner)| !runner.is_as_logged());
+            let unlogged = idle.clone().take(CANDIDATES_MAX).find(|(_, runner)| !runner.is_as_logged());
             let (shard, runner) = unlogged.or_else(|| idle.next())?;
             Some((runner.tiles.in_memory.iter().map(Tile::bytes).sum(), run.id.shard(shard), Spilled::Tiles))
         })

@@ -100,7 +100,7 @@ impl World {
             let has_steady_half = is_settled && 2 * steady == voters.len() && with_logs > steady;
             with_logs == voters.len() || (is_settled && 2 * steady > voters.len()) || has_steady_half
         };
-        !memberships.iter().all(can_go_on)
+        hosts.iter().all(|host| host.disk.member.is_none()) || !memberships.iter().all(can_go_on)
     }
 
     /// A node recovers the cluster by itself. That may lose nothing, unless a survivor loses its disk before it is over.

@@ -15,7 +15,6 @@ use crate::compute::shard::Tile;
 use crate::compute::task::Work;
 use crate::job::entry::Entry;
 use crate::runtime::context::Context;
-use crate::runtime::world::World;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Residence {
@@ -44,6 +43,11 @@ impl Runner {
         if self.is_evicted() { self.evicted_bytes } else { self.tiles.spilled_bytes() }
     }
 
+    /// The most memory that its reload takes, from the request until the tiles are used.
+    pub fn reload_bytes(&self) -> u64 {
+        if self.residence == Residence::Resident { 0 } else { self.evicted_bytes + self.logged_bytes }
+    }
+
     /// Whether no tile has changed since its last entry, or is about to.
     pub fn is_as_logged(&self) -> bool {
         let is_between_steps =
@@ -56,18 +60,16 @@ impl Runner {
             && !self.is_busy()
     }
 
-    fn is_durable(&self, world: &World) -> bool {
-        let saved = if self.is_lost(world) { 0 } else { self.frontier(world) };
-        self.log_state.end() <= self.durable_until.max(saved)
+    fn is_durable(&self) -> bool {
+        self.log_state.end() <= self.durable_until
     }
 
     /// Whether its tiles of so many bytes could leave memory, and most of those bytes with them.
-    pub fn may_evict(&self, world: &World, bytes: u64) -> bool {
+    pub fn may_evict(&self, bytes: u64) -> bool {
         self.is_as_logged()
-            && self.is_durable(world)
+            && self.is_durable()
             && self.tiles.is_only_in_memory()
-            && 2 * self.log_state.unsaved_states(&self.tiles.in_memory).map(|state| state.len() as u64).sum::<u64>()
-                < bytes
+            && 2 * self.log_state.unsaved_bytes() < bytes
     }
 
     /// Whether, as far as is known, no tile has anything to do.
@@ -87,9 +89,9 @@ impl Runner {
     }
 
     /// The store has its log up to a round. Tiles that were spilled while they waited for that need no file any more.
-    pub fn note_durable(&mut self, cx: &mut Context, world: &World, until: Round) {
+    pub fn note_durable(&mut self, cx: &mut Context, until: Round) {
         self.durable_until = self.durable_until.max(until);
-        if self.is_as_logged() && self.is_durable(world) && self.log_state.has_all_states() && self.tiles.is_away() {
+        if self.is_as_logged() && self.is_durable() && self.log_state.has_all_states() && self.tiles.is_away() {
             self.evicted_bytes = self.tiles.spilled_bytes();
             self.tiles.discard_file(cx);
             self.residence = Residence::Evicted;
@@ -108,6 +110,7 @@ impl Runner {
             return true;
         }
         let is_ours = log.last().is_some_and(|last| self.log_state.follows(&last.head));
+        self.logged_bytes = log.iter().map(|entry| entry.bytes.len() as u64).sum();
         (self.log, self.residence) = (log, Residence::Loaded);
         is_ours
     }

@@ -39,7 +39,7 @@ use super::timesheet::Timesheet;
 use crate::compute::loan::Survey;
 use crate::compute::shard::{self, Activity, Index, Layout, LogState};
 use crate::compute::task::{Outcome, Work};
-use crate::job::entry::Entry;
+use crate::job::entry::{Entry, Kind};
 use crate::job::plan::{Plan, ShardId};
 use crate::runtime::context::Context;
 use crate::runtime::world::World;
@@ -95,6 +95,8 @@ pub struct Runner {
     pub residence: Residence,
     /// The memory that its tiles took when they were evicted.
     evicted_bytes: u64,
+    /// The length of its log, or more if that has been folded.
+    logged_bytes: u64,
     /// The store is known to have its log's rounds before this one.
     durable_until: Round,
     log_state: LogState,
@@ -128,6 +130,7 @@ impl Runner {
             tiles: SpillableTiles::default(),
             residence: Residence::Resident,
             evicted_bytes: 0,
+            logged_bytes: 0,
             durable_until: 0,
             log_state: LogState::default(),
             directive: Bytes::new(),
@@ -184,6 +187,7 @@ impl Runner {
         self.timesheet.forget_before(frontier.min(self.next).saturating_sub(1));
         if !self.is_lost(world) {
             self.seams.forget_before(cx, Direction::Sent, frontier);
+            self.durable_until = self.durable_until.max(frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
         self.save_if_due(cx, world);
@@ -307,6 +311,7 @@ impl Runner {
             Outcome::Restored(layout, mut restored) => {
                 self.seams.open(layout.seams());
                 let log = std::mem::take(&mut self.log);
+                self.logged_bytes = log.iter().map(|entry| entry.bytes.len() as u64).sum();
                 let base = log.first().filter(|entry| entry.head.kind.is_folded());
                 let unfolded = base.map_or(0, |base| base.head.round + 1);
                 let still_needed = if self.is_lost(world) { 0 } else { self.frontier(world) };
@@ -348,6 +353,7 @@ impl Runner {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));
         }
         self.timesheet.sealed(self.next, entry.head.kind);
+        self.logged_bytes += if entry.head.kind == Kind::Quiet { 0 } else { entry.bytes.len() as u64 };
         self.append(cx, world, entry);
         self.next += 1;
         self.stage = Stage::Resting;

@@ -116,7 +116,7 @@ pub(crate) struct Scale {
 impl Scale {
     pub fn new<W: Word>(grid: &dyn Grid, units: &Units<W>) -> Scale {
         let strength_max = grid.strength_max().max(1);
-        let cap = u64::from(strength_max) * u64::from(penalty::span(grid.penalty()).max(1));
+        let cap = u64::from(strength_max) * u64::from(penalty::allowed_span(grid.penalty()).max(1));
         let shift = cap.ilog2() as i32 - COST_BITS;
         Scale {
             distances: Distances::new(grid),
@@ -125,7 +125,7 @@ impl Scale {
             shift,
             word: (seamline_model::power_of_two(shift) / cap as f64) as f32,
             strength: 1.0 / strength_max as f32,
-            usual: units.penalty.largest_usual as f32 / units.penalty.largest.get().max(1) as f32,
+            usual: (units.penalty.largest_usual as f32 / units.penalty.largest_allowed.get().max(1) as f32).min(1.0),
             isa: units.isa,
         }
     }

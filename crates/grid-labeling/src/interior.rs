@@ -8,9 +8,10 @@
 //! ```
 //!
 //! There are two kernels. That of [`seamline_wavefront`] has pixels in its lanes and searches in 16 bits. That of
-//! [`subproblem`](crate::subproblem) has labels in its lanes, and takes what the first cannot, or is slower at: any
-//! table, a tight tolerance, small tiles, noise that keeps dozens of labels in play, and a tile whose costs and edges
-//! are so unlike in size that 16 bits lose a part of the tolerance. The choice depends only on the model and the config.
+//! [`subproblem`](crate::subproblem) has labels in its lanes, and takes what the first cannot, or is slower at: a
+//! table that is no metric, a tight tolerance, small tiles, noise that keeps dozens of labels in play, and a tile
+//! whose costs and edges are so unlike in size that 16 bits lose a part of the tolerance. The choice depends only on the
+//! model and the config.
 
 use seamline_model::planes::Rim;
 use seamline_model::{Grid, InputError, Label, Planes, Rect, Side};

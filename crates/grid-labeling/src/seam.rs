@@ -179,6 +179,13 @@ impl<'a, W: Word> Seam<'a, W> {
                         let sum = trusted.mul(Vector::load(charges)).add(doubted.mul(Vector::load(steering)));
                         *steering = sum.halved(Trust::BITS).lanes();
                     }
+                    // No label is put beside one that forbids it. But a tile that follows only the messages goes ahead, and
+                    // leaves its neighbour to give way, or two labels that must change together never could.
+                    if penalty.has_ban() && trust.0 > Trust::NONE.0 {
+                        let pairs = steering.as_flattened_mut().iter_mut().zip(charges.as_flattened());
+                        let allowed = penalty.allowed_cap(strength);
+                        pairs.for_each(|(steering, &charge)| *steering = if charge > allowed { charge } else { *steering });
+                    }
                 }
                 (None, Some(Some(hint))) => penalty.charges(way_in, strength, hint[usize::from(side.is_first())], steering),
                 (None, _) => steering.copy_from_slice(multiplier),

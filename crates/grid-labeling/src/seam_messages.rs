@@ -28,7 +28,7 @@ const COMMONS: u64 = 8;
 /// How much of each seam message is told.
 #[derive(Clone, Copy)]
 pub(crate) struct Detail<'a, W> {
-    /// Depths are rounded up to about this many bits of the side's largest cap.
+    /// Depths are rounded up to about this many bits of the side's largest cap for pairs that are allowed.
     pub bits: u32,
     /// Laid out as the seam messages: how low each word may go at no cost. Empty if every word matters.
     pub lows: &'a [Lanes<W>],
@@ -62,7 +62,7 @@ impl SeamMessages {
         detail: Detail<'_, W>,
     ) -> SeamMessages {
         let cap = |strength: u32| units.penalty.cap(W::of(strength));
-        let cap_max = cap(strengths.iter().copied().max().unwrap_or(0)).get();
+        let cap_max = units.penalty.allowed_cap(W::of(strengths.iter().copied().max().unwrap_or(0))).get();
         let grain = (u32::BITS - cap_max.leading_zeros()).saturating_sub(detail.bits);
         let mut code = SeamMessages { grain, ..SeamMessages::default() };
         let (n, mut buffers) = (units.vectors(), [[[W::ZERO; LANES]; VECTORS_MAX]; 2]);

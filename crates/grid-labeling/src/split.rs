@@ -15,7 +15,7 @@ use seamline_model::{LABELS_MAX, Label};
 use serde::{Deserialize, Serialize};
 
 use crate::penalty::{VECTORS_MAX, Way};
-use crate::simd::{LANES, Word, ones};
+use crate::simd::{LANES, Word};
 use crate::units::Units;
 
 /// A label, and the [code](value_of) of its value.
@@ -50,7 +50,7 @@ impl Recency {
 
     #[inline(always)]
     fn rank(&self, label: Label) -> u8 {
-        (0..LABELS_MAX).fold(0, |found, rank| found | if self.0[rank] == label { rank as u8 } else { 0 })
+        self.0.iter().position(|&other| other == label).expect("it has all labels") as u8
     }
 }
 
@@ -129,6 +129,11 @@ impl<'a, W: Word> Coder<'a, W> {
         }
     }
 
+    #[inline(always)]
+    fn anchor_within(&mut self, label: usize, (low, high): (i32, i32), strength: W) {
+        self.anchor((label as Label, roundest(low, high, self.cap(strength))), strength);
+    }
+
     /// Goes on to the next edge of a split that is given.
     #[inline(always)]
     pub fn read(&mut self, strength: W) {
@@ -192,23 +197,21 @@ impl<'a, W: Word> Coder<'a, W> {
                 return worst == 0;
             }
             // Under Potts no anchor moves another label, so all that are out are anchored at once.
-            let is_potts = self.units.penalty.is_potts();
-            let (bar, mut out, mut count) = (if is_potts { 1 } else { worst }, [0; LABELS_MAX], 0);
-            for (run, misses) in misses.as_chunks::<32>().0[..own.len().div_ceil(32)].iter().enumerate() {
-                for place in ones((0..32).fold(0, |mask, i| mask | u32::from(misses[i] >= bar) << i)) {
-                    (out[count], count) = ((32 * run + place) as Label, count + 1);
-                }
+            let misses = &misses[..own.len()];
+            if !self.units.penalty.is_potts() {
+                let places = misses.iter().zip(0..).map(|(&miss, label)| if miss == worst { label } else { u32::MAX });
+                let label = places.fold(u32::MAX, u32::min) as usize;
+                self.anchor_within(label, range(&own[label], &sent[label]), strength);
+                continue;
             }
-            if is_potts && count > anchors_max {
+            let count = misses.iter().map(|&miss| u32::from(miss > 0)).sum::<u32>() as usize;
+            if count > anchors_max {
                 return false;
             }
-            for &label in &out[..if is_potts { count } else { 1 }] {
-                let (low, high) = range(&own[usize::from(label)], &sent[usize::from(label)]);
-                self.anchor((label, roundest(low, high, self.cap(strength))), strength);
+            for label in (0..own.len()).filter(|&label| misses[label] > 0) {
+                self.anchor_within(label, range(&own[label], &sent[label]), strength);
             }
-            if is_potts {
-                anchors_max = count;
-            }
+            anchors_max = count;
         }
     }
 }

@@ -47,7 +47,9 @@ impl Wavefront {
             && grid.remainders().in_penalties == [false; 2]
             && !is_noise
             && !is_uneven;
-        let mut model = Model::recognise(grid, units.shift, units.isa).filter(|_| suits)?;
+        // Any other table over whole numbers is that of a stereo pair or the like, whose smooth costs keep most labels in play.
+        let model = suits.then(|| Model::recognise(grid, units.shift, units.isa)).flatten();
+        let mut model = model.filter(|model| model.is_shallow_tree() || grid.score_shift() > 0)?;
         // With half the labels it needs about as much memory as the other kernel does with all.
         model.planes_max = (shape.labels / 2).max(8);
         model.tolerance = config.tolerance;
@@ -66,7 +68,7 @@ pub(crate) struct Units<W> {
     pub is_curved: bool,
     /// A block's costs are lowered to this before they enter a message.
     pub clip: W,
-    /// The most that an edge can charge.
+    /// The most that an edge can charge a pair that is allowed.
     pub cap_max: u32,
     /// What the lanes beyond the last label cost besides that, in these units, so that they too are always beaten. It
     /// is above 0 only under edges so strong that 16 bits of cost are too few, and so only in wide words.
@@ -124,7 +126,7 @@ impl<W: Word> Units<W> {
             is_curved,
             clip: W::of(code.into()),
             padding: W::of(((4 * cap + 1).saturating_sub(clip << score_shift) << shift) as u32),
-            cap_max: (cap << shift) as u32,
+            cap_max: (strength_max.max(1) * penalty::allowed_span(table)) << shift,
             isa,
             wavefront: None,
         }

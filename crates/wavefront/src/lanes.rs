@@ -3,9 +3,9 @@
 use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd::{i16x8, i16x32, i32x16};
-use seamline_model::simd::Simd;
+use seamline_model::simd::{Level, Simd};
 
-use crate::grades::Factor;
+use crate::table::{Ban, Factor};
 
 /// The pixels in a vector.
 pub(crate) const LANES: usize = 32;
@@ -51,6 +51,10 @@ pub(crate) trait Vector: Copy {
     fn lesser(self, other: Self) -> Self;
     /// A part of some weights.
     fn part(self, factor: Factor) -> Self;
+    /// What edges of these weights charge a forbidden pair.
+    fn banned(self, ban: Ban) -> Self;
+    /// A sum that does not wrap where that could happen.
+    fn plus_at_most(self, other: Self) -> Self;
 }
 
 macro_rules! inlined {
@@ -69,6 +73,8 @@ impl<S: Simd> Vector for Narrow<S> {
         fn minus(self, other: Self) -> Self { self - other }
         fn lesser(self, other: Self) -> Self { self.min(other) }
         fn part(self, factor: Factor) -> Self { scaled(self, splat(factor.rough)) }
+        fn banned(self, ban: Ban) -> Self { self.min(ban.heaviest) * ban.times }
+        fn plus_at_most(self, other: Self) -> Self { self.saturating_add(other) }
     }
 }
 
@@ -84,9 +90,14 @@ impl<S: Simd> Vector for Wide<S> {
         fn plus(self, other: Self) -> Self { Wide([self.0[0] + other.0[0], self.0[1] + other.0[1]]) }
         fn minus(self, other: Self) -> Self { Wide([self.0[0] - other.0[0], self.0[1] - other.0[1]]) }
         fn lesser(self, other: Self) -> Self { Wide([self.0[0].min(other.0[0]), self.0[1].min(other.0[1])]) }
-        fn part(self, Factor { shift, doubled, .. }: Factor) -> Self {
-            Wide([(self.0[0] >> shift) * doubled, (self.0[1] >> shift) * doubled]).half()
+        fn part(self, Factor { shift, times, .. }: Factor) -> Self {
+            Wide([(self.0[0] >> shift) * times, (self.0[1] >> shift) * times])
         }
+        fn banned(self, ban: Ban) -> Self {
+            let (heaviest, times) = (i32::from(ban.heaviest) << ban.shift, i32::from(ban.times));
+            Wide([self.0[0].min(heaviest) * times, self.0[1].min(heaviest) * times])
+        }
+        fn plus_at_most(self, other: Self) -> Self { self.plus(other) }
     }
 }
 
@@ -143,6 +154,25 @@ inlined! {
     /// Eight words in each quarter of a vector. Unlike one word in all its lanes, that takes no shuffle.
     pub(crate) fn repeated<S: Simd>(words: &[i16]) -> Narrow<S> {
         Narrow::block_splat(i16x8::from_slice(S::proof(), &words[..8]))
+    }
+}
+
+/// The entry of a `row`, which is at least a vector long, at each of some `places` below `count`.
+#[inline(always)]
+pub(crate) fn look_up<S: Simd>(row: &[i16], count: usize, places: Narrow<S>) -> Narrow<S> {
+    #[inline(never)]
+    fn one_by_one(row: &[i16], places: &Words) -> Words {
+        let mut found = Words::ZERO;
+        found.0.iter_mut().zip(places.0).for_each(|(word, place)| *word = row[place as usize]);
+        found
+    }
+    let bytes = (places * 0x0202 + 0x0100).to_bytes();
+    match S::LEVEL {
+        Level::Avx512 if count <= LANES => {
+            Narrow::from_bytes(Narrow::<S>::from_slice(S::proof(), &row[..LANES]).to_bytes().swizzle_dyn(bytes))
+        }
+        Level::Avx2 if count <= 8 => Narrow::from_bytes(repeated::<S>(row).to_bytes().swizzle_dyn_within_blocks(bytes)),
+        _ => load(&one_by_one(row, &places.stored())),
     }
 }
 
@@ -217,6 +247,15 @@ pub(crate) fn to_diagonals<S: Simd>(rows: &Rows, cell: usize) -> [Narrow<S>; DEP
         }
     }
     vectors
+}
+
+/// The same in memory. To iterate over an array of vectors by value would copy each several times.
+#[inline(always)]
+pub(crate) fn store_diagonals<S: Simd>(rows: &Rows, cell: usize, into: &mut [Words]) {
+    let (vectors, into) = (to_diagonals::<S>(rows, cell), &mut into[..DEPTH]);
+    for diagonal in 0..DEPTH {
+        into[diagonal] = vectors[diagonal].stored();
+    }
 }
 
 /// The low bytes of a cell's words, row by row.

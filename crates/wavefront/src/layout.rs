@@ -58,7 +58,7 @@ impl Layout {
     /// A cell's strip, and its place in that.
     #[inline(always)]
     fn position(self, cell: usize) -> (usize, usize) {
-        (cell / self.columns, cell % self.columns)
+        ((cell as u32 / self.columns as u32) as usize, (cell as u32 % self.columns as u32) as usize)
     }
 
     #[inline(always)]
@@ -112,6 +112,12 @@ impl Layout {
     /// The cell on one side of another, if both have pixels. Those to the left and right also hold the upper and lower
     /// neighbours of its first and last diagonal.
     pub fn beside(self, cell: usize, side: Side) -> Option<usize> {
+        self.next_to(cell, side).filter(|&other| self.has_pixels(other) && self.has_pixels(cell))
+    }
+
+    /// The same, whether they have pixels or not.
+    #[inline(always)]
+    pub fn next_to(self, cell: usize, side: Side) -> Option<usize> {
         let (strip, column) = self.position(cell);
         let behind = |lower: usize| (LANES - 1 + lead(lower - 1) - lead(lower)) / DEPTH;
         let (strip, column) = match side {
@@ -121,8 +127,7 @@ impl Layout {
             Side::Bottom => (strip + 1, column.checked_sub(behind(strip + 1))?),
         };
         let other = strip * self.columns + column;
-        (column < self.columns && other < self.cells() && self.has_pixels(other) && self.has_pixels(cell))
-            .then_some(other)
+        (column < self.columns && other < self.cells()).then_some(other)
     }
 
     /// The pixel at one edge of a side of the tile.

@@ -1,11 +1,12 @@
-//! Solves the inside of one tile of a grid, under a Potts penalty or a class tree, with 32 pixels in the lanes of a vector.
+//! Solves the inside of one tile of a grid, under a Potts penalty, a class tree or a table, with 32 pixels in the lanes of a vector.
 //!
 //! # The layout
 //!
 //! In TRW-S (Kolmogorov 2006) a pixel waits only for its left and upper neighbours, so those of one diagonal are
 //! independent. A tile is cut into *strips* of 32 rows, and a vector is one diagonal of a strip. Eight diagonals make a
 //! *cell*. Each cell has a *palette*: a *plane* for each of the few labels that it *names*, and one for the *rest*, which
-//! costs what the cheapest of all the others does.
+//! costs what the cheapest of all the others does. A cell in which one label is the best at every pixel is *bare*: it
+//! has no planes and no flows, until a gap shows there.
 //!
 //! # The bound
 //!
@@ -17,7 +18,8 @@
 //! ```
 //!
 //! A flow is held in the palette of its second pixel, and has one value for all of the rest. That is allowed if the
-//! rest lies as near to every named label as any two labels can.
+//! rest lies as near to every named label as any two labels can. Where a forbidden pair breaks the triangle inequality,
+//! the second pixel must leave more with the edge than the first is given.
 //!
 //! # Search in 16 bits, prove in 32
 //!
@@ -27,7 +29,7 @@
 //!
 //! | Module | Purpose |
 //! |---|---|
-//! | `model`, `grades`, `layout`, `lanes` | What all tiles share, where a pixel lies, and the vectors |
+//! | `model`, `table`, `layout`, `lanes` | What all tiles share, where a pixel lies, and the vectors |
 //! | `source`, `screening`, `cell`, `tile` | From the model's planes to cells, each with the labels that matter in it |
 //! | `tile::{opening, search, widening}` | Where to sweep and for how long, and which palettes are too narrow |
 //! | `message`, `tile::{sweep, look}` | TRW-S with momentum; a labeling from the flows, and where its gap lies |
@@ -40,7 +42,6 @@
 #![allow(clippy::needless_range_loop, reason = "kernels index several arrays alike")]
 
 mod cell;
-mod grades;
 mod lanes;
 mod layout;
 mod message;
@@ -48,10 +49,12 @@ mod model;
 pub mod moves;
 mod screening;
 mod source;
+mod table;
 mod tile;
 
 pub use cell::{Message, Seam};
 pub use model::Model;
+pub use table::greatest_allowed;
 pub use tile::{BlockFlows, Effort, Flows, Score, Solved, Start, Tile, Witness};
 
 #[cfg(test)]

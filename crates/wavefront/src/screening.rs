@@ -6,6 +6,8 @@
 //! claims go into the rest, as far as an allowance goes. The choice only affects how tight the bound is, and a cell
 //! whose rest holds the bound back is *widened*: screened again, with a greater margin and a smaller allowance.
 
+use std::rc::Rc;
+
 use fearless_simd::prelude::*;
 use fearless_simd::{u16x32, u32x16, u64x8};
 use seamline_model::planes::Limit;
@@ -17,6 +19,7 @@ use crate::lanes::{DEPTH, LANES, Narrow, Rows, Vector, Words, load, splat};
 use crate::layout::{GROUP_CELLS, Layout, Slant};
 use crate::model::Model;
 use crate::source::{Blocks, Canvas, Scale, by_cell};
+use crate::table::Table;
 
 /// Until a cell has labels, the best label of each *patch* of so many rows and diagonals stands in for them.
 const PATCH: (usize, usize) = (8, 4);
@@ -27,13 +30,19 @@ const TIE_PART: u32 = 5;
 /// A label is named if it comes within this part of a weight of a patch's best.
 const NEAR_PART: u32 = 4;
 
+/// A cell that is split names so many of the labels that could lie between a forbidden pair, besides one of each party.
+const BRIDGES: usize = 12;
+
 /// What is asked of one cell's palette.
+#[derive(Default)]
 pub(crate) struct Wish {
     /// The labels that it must name, each once.
     pub named: Few<Label>,
     pub usual_weight: i32,
     pub widenings: u8,
     pub tied_patches: u8,
+    /// Whether the cell must have planes, even if one label is its best everywhere.
+    pub needs_planes: bool,
 }
 
 impl Wish {
@@ -41,6 +50,17 @@ impl Wish {
         if !self.named.contains(&label) {
             self.named.push(label);
         }
+    }
+
+    /// A rest of one label would take a plane all the same.
+    pub fn complete(&mut self, model: &Model) {
+        if self.named.len() + 1 == model.labels {
+            (0..model.labels).for_each(|label| self.name(label as Label));
+        }
+    }
+
+    pub fn has_clash(&self, model: &Model) -> bool {
+        model.table.as_ref().is_some_and(|table| table.has_clash(&self.named))
     }
 
     /// At first only where labels tie. Elsewhere a margin would let noise give every label a claim.
@@ -63,6 +83,40 @@ impl Wish {
 pub(crate) fn reach(model: &Model, scale: Scale, widenings: u8) -> u16 {
     let weight = i32::from(scale.cap) / model.weights_max() as i32;
     (weight * (1 + 4 * i32::from(widenings)) / 8 + 1).min(scale.clip.into()) as u16
+}
+
+/// The labels whose costs are read for a group.
+pub(crate) struct Contenders {
+    /// Those that are candidates whatever they cost.
+    is_wished: [bool; LABELS_MAX],
+    is_contender: [bool; LABELS_MAX],
+    reach: u16,
+}
+
+impl Contenders {
+    /// `limit` is `reach` in the form that the blocks take.
+    pub fn new(model: &Model, blocks: &Blocks<'_>, (reach, limit): (u16, &Limit), wishes: &[Option<Wish>]) -> Self {
+        let mut is_wished = [false; LABELS_MAX];
+        wishes.iter().flatten().flat_map(|wish| &wish.named).for_each(|&label| is_wished[usize::from(label)] = true);
+        let mut is_contender = is_wished;
+        blocks.contenders(limit, &mut is_contender[..model.labels]);
+        Contenders { is_wished, is_contender, reach }
+    }
+
+    /// Keeps only those that are in play, and adds one of each party. Any may have to lie between a forbidden pair.
+    pub fn for_bridges(mut self, table: &Table, blocks: &Blocks<'_>) -> Self {
+        table.parties.iter().for_each(|&label| self.is_wished[usize::from(label)] = true);
+        for (label, is_in_play) in blocks.in_play().into_iter().enumerate() {
+            self.is_contender[label] = self.is_wished[label] || (self.is_contender[label] && is_in_play);
+        }
+        self
+    }
+
+    pub fn only(&self, model: &Model) -> Option<Label> {
+        let all = &self.is_contender[..model.labels];
+        let count = all.iter().map(|&is_contender| u16::from(is_contender)).sum::<u16>();
+        (count == 1).then(|| all.iter().position(|&is_contender| is_contender).unwrap_or(0) as Label)
+    }
 }
 
 /// The costs of a group's *candidates*: the labels that are within reach somewhere, or are wished for.
@@ -99,15 +153,13 @@ impl Screen {
         self.labels.iter().copied().zip(&self.costs[1..])
     }
 
-    /// `limit` is `reach` in the form that the blocks take.
     #[inline(always)]
     pub fn read<S: Simd>(
         &mut self,
         (model, scale): (&Model, Scale),
         (layout, slant): (Layout, Slant),
         blocks: &Blocks<'_>,
-        (reach, limit): (u16, &Limit),
-        wishes: &[Option<Wish>],
+        Contenders { is_wished, is_contender, reach }: &Contenders,
     ) {
         let columns = Narrow::<S>::from_fn(S::proof(), |lane| lane as i16);
         for row in 0..LANES {
@@ -115,12 +167,7 @@ impl Screen {
             let is_inside = columns.simd_ge(places.start as i16) & columns.simd_lt(places.end as i16);
             self.beyond[row] = is_inside.select(splat::<S>(0), splat(i16::MAX)).stored();
         }
-        let mut is_wished = [false; LABELS_MAX];
-        wishes.iter().flatten().flat_map(|wish| &wish.named).for_each(|&label| is_wished[usize::from(label)] = true);
-        let mut is_contender = is_wished;
-        blocks.contenders(limit, &mut is_contender[..model.labels]);
-        self.places.fill(0);
-        self.labels.clear();
+        self.labels.drain(..).for_each(|label| self.places[usize::from(label)] = 0);
         for label in (0..model.labels).filter(|&label| is_contender[label]) {
             let place = self.labels.len() + 1;
             if self.costs.len() == place {
@@ -137,7 +184,7 @@ impl Screen {
             for row in 0..LANES {
                 least[row % 2] = least[row % 2].min(load::<S>(&rows[row]) | load::<S>(&self.beyond[row]));
             }
-            if is_wished[label] || least[0].min(least[1]).simd_lt(reach as i16).any_true() {
+            if is_wished[label] || least[0].min(least[1]).simd_lt(*reach as i16).any_true() {
                 self.places[label] = place as u16;
                 self.labels.push(label as Label);
             }
@@ -152,12 +199,11 @@ impl Screen {
     }
 
     /// Says whether there is only one. Most of a confident network's map is so.
-    pub fn name_only_candidate(&self, model: &Model, wishes: &mut [Option<Wish>]) -> bool {
+    pub fn name_only_candidate(&self, wishes: &mut [Option<Wish>]) -> bool {
         let &[label] = &self.labels[..] else { return false };
         for wish in wishes.iter_mut().flatten() {
             wish.name(label);
             wish.tied_patches = 0;
-            self.choose(model, &mut [], wish);
         }
         true
     }
@@ -227,7 +273,7 @@ impl Screen {
 
     /// Names the labels whose claims do not fit in the allowance.
     #[inline(always)]
-    pub fn name_claimants<S: Simd>(&self, model: &Model, bars: &mut Rows, wishes: &mut [Option<Wish>]) {
+    pub fn name_claimants<S: Simd>(&self, bars: &mut Rows, wishes: &mut [Option<Wish>]) {
         let margins = by_cell::<S>([0, 1, 2, 3].map(|cell| wishes[cell].as_ref().map_or(0, Wish::margin)));
         for row in 0..LANES {
             bars[row] = (load::<S>(&bars[row]) + margins).saturating_sub(load::<S>(&self.beyond[row])).max(0).stored();
@@ -248,13 +294,13 @@ impl Screen {
         }
         for (cell, wish) in wishes.iter_mut().enumerate() {
             if let Some(wish) = wish {
-                self.choose(model, &mut claims[cell][..counts[cell]], wish);
+                self.choose(&mut claims[cell][..counts[cell]], wish);
             }
         }
     }
 
     /// Each of the `claims` has its label in the low byte.
-    fn choose(&self, model: &Model, claims: &mut [u32], wish: &mut Wish) {
+    fn choose(&self, claims: &mut [u32], wish: &mut Wish) {
         claims.sort_unstable();
         let (mut merged, allowance) = (0, wish.allowance());
         let weak = claims.iter().take_while(|&&claim| {
@@ -266,10 +312,38 @@ impl Screen {
         for &claim in claims[weak.count()..].iter().rev().take_while(|&claim| claim >> 8 > crowded) {
             wish.name(claim as Label);
         }
-        // A rest of one label would take a plane all the same.
-        if wish.named.len() + 1 == model.labels {
-            (0..model.labels).for_each(|label| wish.name(label as Label));
+    }
+
+    /// Names the labels that cost a `cell` of the group least, and the cheapest of each party.
+    #[inline(always)]
+    pub fn name_bridges<S: Simd>(&self, table: &Table, cell: usize, wish: &mut Wish) {
+        let mut ranking = Few::<u32>::new();
+        for (label, costs) in self.candidates() {
+            let mut sums = u16x32::splat(S::proof(), 0);
+            for row in costs {
+                sums += load::<S>(row).cast_unsigned() >> LANES.ilog2();
+            }
+            let sum: u32 = sums.to_array()[cell * DEPTH..][..DEPTH].iter().map(|&sum| u32::from(sum)).sum();
+            ranking.push(sum << 8 | u32::from(label));
         }
+        ranking.sort_unstable();
+        let mut is_met = [false; LABELS_MAX];
+        for (rank, label) in ranking.into_iter().map(|key| key as Label).enumerate() {
+            if !std::mem::replace(&mut is_met[usize::from(table.party_of[usize::from(label)])], true) || rank < BRIDGES
+            {
+                wish.name(label);
+            }
+        }
+    }
+
+    /// Whether a candidate costs nothing throughout a `cell` of the group.
+    #[inline(always)]
+    pub fn is_free<S: Simd>(&self, label: Label, cell: usize) -> bool {
+        let mut any = splat::<S>(0);
+        for row in self.costs(label) {
+            any |= load::<S>(row);
+        }
+        any.to_array()[cell * DEPTH..][..DEPTH] == [0; DEPTH]
     }
 
     /// For each of the costs, a bit for each cell that names its label.
@@ -283,7 +357,7 @@ impl Screen {
 
     /// For each cell with a palette, the least cost of the labels that it does not name.
     #[inline(always)]
-    pub fn rest<S: Simd>(&self, palettes: &[Option<Palette>], rest: &mut Rows) {
+    pub fn rest<S: Simd>(&self, palettes: &[Option<Rc<Palette>>], rest: &mut Rows) {
         let mut cells = self.cells_naming(palettes.iter().map(|it| it.as_ref().map_or(&[][..], |it| &it.named[..])));
         cells[0] = 0;
         for half in [0, LANES / 2] {
@@ -298,5 +372,27 @@ impl Screen {
                 rest[half + row] = least[row].stored();
             }
         }
+    }
+
+    /// The costs of each rest of a split palette.
+    #[inline(always)]
+    pub fn split_rests<S: Simd>(
+        &mut self,
+        (model, scale): (&Model, Scale),
+        blocks: &Blocks<'_>,
+        palette: &Palette,
+    ) -> Vec<Rows> {
+        let mut rests = vec![[Words::ZERO; LANES]; palette.len() - palette.named.len()];
+        for (plane, rows) in (palette.named.len()..).zip(&mut rests) {
+            let others: Vec<Label> =
+                (0..=Label::MAX).take(model.labels).filter(|&it| palette.plane(it) != plane).collect();
+            blocks.read::<S>(
+                |block, out, stride| block.write_rest(&others, out, stride),
+                scale.clip,
+                &mut self.canvas,
+                rows,
+            );
+        }
+        rests
     }
 }

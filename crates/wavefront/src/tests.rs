@@ -16,7 +16,7 @@ struct Case {
     sweeps: u32,
 }
 
-/// Potts or a class tree; scores that are blank, tied, noisy or at the limits; edges from none to the strongest.
+/// Potts, a class tree or a table with forbidden pairs; scores that are blank, tied, noisy or at the limits; edges from none to the strongest.
 fn cases() -> impl Strategy<Value = Case> {
     let labels = prop_oneof![3 => 2..8usize, 2 => 15..40usize, 1 => Just(256)];
     let scales =
@@ -39,7 +39,19 @@ fn cases() -> impl Strategy<Value = Case> {
             let weights = u32::from(i / labels != i % labels) + u32::from(is_tree && first != second);
             weights * if is_graded { sides[first] + sides[second] } else { 1 }
         };
-        let penalty = rng.random_ratio(3, 4).then(|| (0..labels * labels).map(distance).collect());
+        // Two groups, or two labels, may be forbidden to touch.
+        let (has_ban, is_of_groups) = (labels > 2 && rng.random_ratio(1, 3), rng.random_ratio(1, 2));
+        let party = |label: usize| if is_of_groups { groups[label] } else { label };
+        let ban = if has_ban { [448, 6000][rng.random_range(0..2)] } else { 28 };
+        let penalty = |i: usize| {
+            if has_ban && [(0, 1), (1, 0)].contains(&(party(i / labels), party(i % labels))) {
+                ban
+            } else {
+                distance(i)
+            }
+        };
+        let penalty = rng.random_ratio(3, 4).then(|| (0..labels * labels).map(penalty).collect());
+        let strength_max = strength_max.min(i32::MAX as u32 / 10 / ban);
         let mut draw = |count: u64| (0..count).map(|_| rng.random_range(0..=strength_max)).collect::<Vec<u32>>();
         let (right, down) = (draw(height * (width - 1)), draw((height - 1) * width));
         let grid = DenseGrid { shape: Shape { height, width, labels }, scores, right, down, penalty };
@@ -47,9 +59,10 @@ fn cases() -> impl Strategy<Value = Case> {
         let rect = Rect { top, left, height: (height - 2 * top) as usize, width: (width - 2 * left) as usize };
         let seams = Side::ALL.map(|side| {
             let words = labels * if side.is_upright() { rect.height } else { rect.width };
-            rng.random_ratio(2, 3).then(|| [(); 2].map(|()| (0..words).map(|_| rng.random::<u8>()).collect()))
+            let most = [0, u8::MAX, u8::MAX][rng.random_range(0..3)];
+            rng.random_ratio(2, 3).then(|| [(); 2].map(|()| (0..words).map(|_| rng.random_range(0..=most)).collect()))
         });
-        let shift = ((i32::MAX as u32 / if is_graded { 280 } else { 20 }) / strength_max.max(1))
+        let shift = ((i32::MAX as u32 / if is_graded || has_ban { 10 * ban } else { 20 }) / strength_max.max(1))
             .ilog2()
             .min(rng.random_range(0..=12));
         Case { grid, rect, shift, seams, sweeps: rng.random_range(1..40) }
@@ -109,7 +122,7 @@ impl Case {
 
     fn solve(&self, isa: Isa, before: Option<&Outcome>) -> Outcome {
         let (Rect { height, width, .. }, count, patch) = (self.rect, self.grid.shape.labels, self.patch());
-        let mut model = Model::recognise(&self.grid, self.shift, isa).expect("it is Potts or a tree");
+        let mut model = Model::recognise(&self.grid, self.shift, isa).expect("its table is a metric");
         let mut planes = Planes::default();
         self.grid.planes(self.rect, &mut planes).expect("it is in memory");
         let seams = Side::ALL.map(|side| {

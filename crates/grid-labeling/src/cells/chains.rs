@@ -8,7 +8,7 @@ use std::array::from_fn;
 
 use seamline_model::{Label, Side};
 
-use super::{Cells, Distances, Flows};
+use super::{Cells, Distances, FORBIDDEN_DISTANCE, Flows};
 
 /// What lanes beyond the last cost.
 const FORBIDDEN: f32 = 1e12;
@@ -116,7 +116,7 @@ impl<'a, const L: usize> Chains<'a, L> {
     fn send(&self, is_forward: bool, strength: f32, costs: [f32; L]) -> [f32; L] {
         let lowest = least(&costs);
         let Some(table) = &self.table else { return costs.map(|cost| lesser(cost - lowest, strength)) };
-        let mut message = [strength; L];
+        let mut message = [FORBIDDEN_DISTANCE * strength; L];
         for (row, cost) in table[usize::from(is_forward)].iter().zip(costs) {
             message = from_fn(|i| lesser(message[i], cost - lowest + strength * row[i]));
         }

@@ -54,7 +54,10 @@ pub(crate) fn places(rows: usize, columns: usize) -> impl Iterator<Item = (usize
     (0..rows).flat_map(move |row| (0..columns).map(move |column| (row, column)))
 }
 
-/// A model's penalty, scaled to lie from 0 to 1.
+/// On pixels, a sliver of a third class would part a forbidden pair for about so many edges. Cells are too wide for slivers.
+const FORBIDDEN_DISTANCE: f32 = 4.0;
+
+/// A model's penalty, scaled to lie from 0 to 1 for the pairs that are allowed.
 pub(crate) struct Distances {
     labels: usize,
     /// `None` for Potts.
@@ -64,8 +67,11 @@ pub(crate) struct Distances {
 impl Distances {
     pub fn new(grid: &dyn Grid) -> Distances {
         let scaled = |table: &[u32]| {
-            let (least, span) = (table.iter().copied().min().unwrap_or(0), crate::penalty::span(Some(table)));
-            table.iter().map(|&penalty| (penalty - least) as f32 / span.max(1) as f32).collect()
+            let (least, span) = (table.iter().copied().min().unwrap_or(0), crate::penalty::allowed_span(Some(table)));
+            table
+                .iter()
+                .map(|&penalty| ((penalty - least) as f32 / span.max(1) as f32).min(FORBIDDEN_DISTANCE))
+                .collect()
         };
         Distances { labels: grid.shape().labels, table: grid.penalty().map(scaled) }
     }

@@ -17,6 +17,7 @@ mod rows;
 mod tree;
 
 use seamline_model::{LABELS_MAX, Label};
+use seamline_wavefront::greatest_allowed;
 
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least};
 use groups::Groups;
@@ -46,7 +47,9 @@ pub(crate) struct Penalty<W> {
     pub step: u32,
     /// The largest reduced penalty.
     pub largest: W,
-    /// The same, but at most four times the median. Pairs that are all but forbidden say nothing of how faint scores are.
+    /// The same without one that [forbids](greatest_allowed) its pairs. All that is measured by an edge is measured by this.
+    pub largest_allowed: W,
+    /// The largest, but at most four times the median. Pairs that are all but forbidden say nothing of how faint scores are.
     pub largest_usual: u32,
     /// `None` for Potts.
     table: Option<Table<W>>,
@@ -62,6 +65,11 @@ struct Table<W> {
     tree: Option<Tree>,
 }
 
+/// The same as [`span`] for the pairs that are allowed.
+pub(crate) fn allowed_span(table: Option<&[u32]>) -> u32 {
+    table.map_or(1, greatest_allowed)
+}
+
 /// The largest penalty less the least.
 pub(crate) fn span(table: Option<&[u32]>) -> u32 {
     table.map_or(1, |table| table.iter().max().unwrap_or(&0) - table.iter().min().unwrap_or(&0))
@@ -71,12 +79,26 @@ impl<W: Word> Penalty<W> {
     /// Recognises the structure of a table, whose [`span`] must fit in a word.
     pub fn new(table: Option<&[u32]>, labels: usize) -> Self {
         let Some(table) = table else {
-            return Penalty { floor: 0, step: 1, largest: W::of(1), largest_usual: 1, table: None };
+            return Penalty {
+                floor: 0,
+                step: 1,
+                largest: W::of(1),
+                largest_allowed: W::of(1),
+                largest_usual: 1,
+                table: None,
+            };
         };
         let (floor, largest) = (table.iter().copied().min().unwrap_or(0), span(Some(table)));
         let at = |x: usize, y: usize| table[x * labels + y] - floor;
         if (0..labels).all(|x| (0..labels).all(|y| at(x, y) == if x == y { 0 } else { largest })) || largest == 0 {
-            return Penalty { floor, step: largest, largest: W::of(1), largest_usual: 1, table: None };
+            return Penalty {
+                floor,
+                step: largest,
+                largest: W::of(1),
+                largest_allowed: W::of(1),
+                largest_usual: 1,
+                table: None,
+            };
         }
         let is_symmetric = (0..labels).all(|x| (0..x).all(|y| at(x, y) == at(y, x)));
         let ways = if is_symmetric { &[Way::Forward][..] } else { &[Way::Forward, Way::Backward] };
@@ -85,6 +107,7 @@ impl<W: Word> Penalty<W> {
         changes.sort_unstable();
         let median = changes.get(changes.len().saturating_sub(1) / 2).map_or(1, |&median| median.max(1));
         let diagonal_max = (0..labels).map(|x| at(x, x)).max().unwrap_or(0);
+        let largest_allowed = W::of(greatest_allowed(table));
         let table = Table {
             least_change: W::of(changes.first().unwrap_or(&0).saturating_sub(diagonal_max)),
             rows: ways.iter().map(|&way| Rows::new(way, labels, W::of(largest), |x, y| W::of(at(x, y)))).collect(),
@@ -92,7 +115,14 @@ impl<W: Word> Penalty<W> {
             groups: Groups::recognise(labels, largest, at),
             tree: Tree::recognise(labels, largest, at),
         };
-        Penalty { floor, step: 1, largest: W::of(largest), largest_usual: largest.min(4 * median), table: Some(table) }
+        Penalty {
+            floor,
+            step: 1,
+            largest: W::of(largest),
+            largest_allowed,
+            largest_usual: largest.min(4 * median),
+            table: Some(table),
+        }
     }
 
     /// The same penalty between groups of labels, with rows that `merge` makes of its own. `None` for Potts.
@@ -130,6 +160,18 @@ impl<W: Word> Penalty<W> {
     #[inline(always)]
     pub fn cap(&self, strength: W) -> W {
         strength * self.largest
+    }
+
+    /// Whether some pairs are forbidden.
+    #[inline(always)]
+    pub fn has_ban(&self) -> bool {
+        self.largest_allowed < self.largest
+    }
+
+    /// The most that it charges a pair that is allowed.
+    #[inline(always)]
+    pub fn allowed_cap(&self, strength: W) -> W {
+        strength * self.largest_allowed
     }
 
     /// What an edge charges for the labels of its first and second pixel.

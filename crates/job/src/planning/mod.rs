@@ -193,7 +193,10 @@ fn first_scores(grid: &dyn Grid) -> Result<Scores, InputError> {
 fn has_other_hashes(grid: &dyn Grid, legend: &Legend) -> Result<bool, InputError> {
     let scores = first_scores(grid)?;
     let has_pins_in_logits = grid.has_pins() && scores.values.steps().is_some_and(|steps| !steps.is_curved());
-    Ok(scores.has_terms() || has_pins_in_logits || legend.pairs_kept_apart().next().is_some())
+    // Any table but a plain class tree may have been solved by the other kernel, which hashed what it had read.
+    let borders = || grid.penalty().into_iter().flatten().filter(|&&penalty| penalty > 0);
+    let has_table = borders().min().is_some_and(|least| borders().any(|it| it != least && *it != 2 * least));
+    Ok(scores.has_terms() || has_pins_in_logits || has_table || legend.pairs_kept_apart().next().is_some())
 }
 
 /// Some tiles, with so many rings of others around them.

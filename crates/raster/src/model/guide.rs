@@ -7,7 +7,10 @@
 
 use std::ops::RangeInclusive;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, f64x8, u64x8};
 use seamline_io::memory;
+use seamline_model::simd::Simd;
 use seamline_model::{Image, InputError, Pixels, Rect, is_nodata_code, tame_range, vectorised};
 use serde::{Deserialize, Serialize};
 
@@ -118,7 +121,6 @@ impl Guide {
         edges: Edges<'_>,
     ) -> Result<(), InputError> {
         let ([across, along], isa, mut pixels) = (edges, crate::isa(), Pixels::default());
-        let (mut squares, mut strengths) = (Vec::new(), [Vec::new(), Vec::new()]);
         let rows = (PATCH_PIXELS / rect.width).max(ROWS_MIN);
         for first in (0..rect.height).step_by(rows) {
             let part = Rect { top: rect.top + first as u64, height: rows.min(rect.height - first), ..rect };
@@ -126,20 +128,55 @@ impl Guide {
             image.read_bands(rim, &mut pixels)?;
             let across = &mut across[first * (rect.width + 1)..][..part.height * (rect.width + 1)];
             let along = &mut along[first * rect.width..][..(part.height + 1) * rect.width];
-            vectorised!(isa, _S => {
-                for (strengths, step) in strengths.iter_mut().zip([1, rim.width]) {
-                    squared_distances(&pixels, step, &mut squares);
-                    strengths.resize(squares.len(), 0);
-                    for (edge, square) in strengths.iter_mut().zip(&squares) {
-                        let unlikeness = 1.0 + square * self.sharpness;
-                        let rounded = (f64::from(strength) / (unlikeness * unlikeness)).floor();
-                        *edge = (rounded + NO_ROOM_FOR_FRACTIONS).to_bits() as u32;
+            let (left, right) = (usize::from(rim.left == rect.left), usize::from(rim.right() == rect.right()));
+            vectorised!(isa, S => {
+                for (y, row) in (part.top..).zip(across.chunks_exact_mut(rect.width + 1)) {
+                    let edges = &mut row[left..rect.width + 1 - right];
+                    self.fill_line::<S>(&pixels, strength, (rects::index(rim, y, rim.left), 1), edges);
+                }
+                for (y, row) in (part.top..).zip(along.chunks_exact_mut(rect.width)) {
+                    if y != rim.top && y != rim.bottom() {
+                        self.fill_line::<S>(&pixels, strength, (rects::index(rim, y - 1, rect.left), rim.width), row);
                     }
                 }
             });
-            copy_edges(&strengths, part, rim, [across, along]);
         }
         Ok(())
+    }
+
+    /// The edges between each pixel from the `first` on and the one a `step` after it.
+    #[inline(always)]
+    fn fill_line<S: Simd>(&self, pixels: &Pixels, strength: u32, (first, step): (usize, usize), edges: &mut [u32]) {
+        const RUN: usize = 16;
+        let Some(last) = edges.len().checked_sub(RUN) else {
+            for (at, edge) in (first..).zip(edges) {
+                let unlikeness = 1.0 + squared_distance(pixels, at, step) * self.sharpness;
+                *edge = (f64::from(strength) / (unlikeness * unlikeness)) as u32;
+            }
+            return;
+        };
+        // The last run overlaps the one before.
+        for start in (0..edges.len()).step_by(RUN).map(|start| start.min(last)) {
+            let (mut squares, mut at) = ([f64x8::splat(S::proof(), 0.0); 2], first + start);
+            while at < pixels.values.len() {
+                let firsts = f32x16::from_slice(S::proof(), &pixels.values[at..][..RUN]).widen();
+                let seconds = f32x16::from_slice(S::proof(), &pixels.values[at + step..][..RUN]).widen();
+                let (low, high) = (firsts.0 - seconds.0, firsts.1 - seconds.1);
+                (squares, at) = ([squares[0] + low * low, squares[1] + high * high], at + pixels.valid.len());
+            }
+            let mut strengths = [u64x8::splat(S::proof(), 0); 2];
+            for half in 0..2 {
+                let unlikeness = squares[half] * self.sharpness + 1.0;
+                let rounded = (f64x8::splat(S::proof(), strength.into()) / (unlikeness * unlikeness)).floor();
+                strengths[half] = (rounded + NO_ROOM_FOR_FRACTIONS).bitcast();
+            }
+            strengths[0].narrow(strengths[1]).store_slice(&mut edges[start..][..RUN]);
+        }
+        let ends = pixels.valid[first..].iter().zip(&pixels.valid[first + step..]);
+        edges
+            .iter_mut()
+            .zip(ends)
+            .for_each(|(edge, (first, second))| *edge = if first & second { *edge } else { strength });
     }
 }
 
@@ -172,44 +209,18 @@ fn ranges_without_wild_values(sample: &[Sampled], bands: usize) -> Option<Vec<Ra
 
 /// The sum of `d^2` over the pairs of neighbours that have data, and their number.
 fn sum_of_squares(pixels: &Pixels, width: usize) -> (f64, f64) {
-    let (mut across, mut down) = (Vec::new(), Vec::new());
-    squared_distances(pixels, 1, &mut across);
-    squared_distances(pixels, width, &mut down);
     let has_data = |first: usize, step: usize| pixels.valid[first] && pixels.valid[first + step];
-    let across = across.iter().enumerate().filter(|&(i, _)| (i + 1) % width != 0 && has_data(i, 1));
-    let down = down.iter().enumerate().filter(|&(i, _)| has_data(i, width));
-    let squares = across.chain(down).map(|(_, square)| square).filter(|&&square| square < INFINITE_SQUARE);
+    let pairs = |step: usize| (0..pixels.valid.len().saturating_sub(step)).map(move |first| (first, step));
+    let pairs = pairs(1).filter(|&(first, _)| (first + 1) % width != 0).chain(pairs(width));
+    let squares =
+        pairs.filter(|&(first, step)| has_data(first, step)).map(|(first, step)| squared_distance(pixels, first, step));
+    let squares = squares.filter(|&square| square < INFINITE_SQUARE);
     squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0))
 }
 
-/// Fills the edges of `rect` from the strengths between each pixel of `rim` and those to its right and below it.
-fn copy_edges([right, down]: &[Vec<u32>; 2], rect: Rect, rim: Rect, [across, along]: Edges<'_>) {
-    let (first, last) = (usize::from(rim.left == rect.left), rect.width - usize::from(rim.right() == rect.right()));
-    for (y, row) in (rect.top..).zip(across.chunks_exact_mut(rect.width + 1)) {
-        row[first..last + 1].copy_from_slice(&right[rects::index(rim, y, rim.left)..][..rim.width - 1]);
-    }
-    for (y, row) in (rect.top..).zip(along.chunks_exact_mut(rect.width)) {
-        if y != rim.top && y != rim.bottom() {
-            row.copy_from_slice(&down[rects::index(rim, y - 1, rect.left)..][..rect.width]);
-        }
-    }
-}
-
-/// Those between each pixel and the one `step` after it, of pixels that are given band by band. 0 unless both have data.
-#[inline(always)]
-fn squared_distances(Pixels { values, valid }: &Pixels, step: usize, squares: &mut Vec<f64>) {
-    squares.clear();
-    squares.resize(valid.len().saturating_sub(step), 0.0);
-    let step = step.min(valid.len());
-    for band in values.chunks_exact(valid.len()) {
-        for ((square, &first), &second) in squares.iter_mut().zip(band).zip(&band[step..]) {
-            let difference = f64::from(first) - f64::from(second);
-            *square += difference * difference;
-        }
-    }
-    if !valid.iter().fold(true, |all, valid| all & valid) {
-        for ((square, first), second) in squares.iter_mut().zip(valid).zip(&valid[step..]) {
-            *square = if first & second { *square } else { 0.0 };
-        }
-    }
+/// That between one pixel and the one a `step` after it, of pixels that are given band by band. 0 unless both have data.
+fn squared_distance(Pixels { values, valid }: &Pixels, first: usize, step: usize) -> f64 {
+    let differences =
+        values.chunks_exact(valid.len()).map(|band| f64::from(band[first]) - f64::from(band[first + step]));
+    if valid[first] && valid[first + step] { differences.fold(0.0, |sum, it| sum + it * it) } else { 0.0 }
 }

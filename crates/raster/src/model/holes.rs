@@ -4,7 +4,7 @@
 //! adds nothing to a score, a bound or log Z. No other pixel of such a grid has that least score, so the
 //! holes can be found again in any copy of the grid, such as an upload.
 
-use seamline_model::planes::Rim;
+use seamline_model::planes::{Reader, Rim};
 use seamline_model::{Grid, InputError, Planes, Rect};
 
 use super::Edges;
@@ -20,7 +20,15 @@ pub(super) fn cut_edges(rect: Rect, (valid, rim): (&[bool], Rect), edges: Edges<
     let [across, along] = edges;
     let cut = |edges: &mut [u32], first: usize, second: usize| {
         let ends = valid[first..].iter().zip(&valid[second..]);
-        edges.iter_mut().zip(ends).for_each(|(edge, (first, second))| *edge *= u32::from(first & second));
+        crate::isa().run(
+            #[inline(always)]
+            || {
+                edges
+                    .iter_mut()
+                    .zip(ends)
+                    .for_each(|(edge, (first, second))| *edge = if first & second { *edge } else { 0 })
+            },
+        );
     };
     let first = usize::from(rim.left == rect.left);
     for (y, row) in (rect.top..).zip(across.chunks_exact_mut(rect.width + 1)) {
@@ -32,6 +40,16 @@ pub(super) fn cut_edges(rect: Rect, (valid, rim): (&[bool], Rect), edges: Edges<
     {
         cut(row, rects::index(rim, y - 1, rect.left), rects::index(rim, y, rect.left));
     }
+}
+
+/// A bit for each flag, from the lowest of the first byte on.
+pub(super) fn bits_of(flags: &[bool]) -> Vec<u8> {
+    // The product gathers the lowest bit of each byte in the highest byte.
+    let byte =
+        |flags: &[bool; 8]| (u64::from_le_bytes(flags.map(u8::from)).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    let (whole, rest) = flags.as_chunks();
+    let last = (!rest.is_empty()).then(|| byte(&std::array::from_fn(|i| rest.get(i) == Some(&true))));
+    whole.iter().map(byte).chain(last).collect()
 }
 
 /// Gives the holes among some pixels their scores, in a grid whose scores keep their own size.
@@ -53,18 +71,14 @@ impl Holes {
         if !grid.may_have_holes(rect) {
             return Ok(Vec::new());
         }
-        let (mut bits, mut planes) = (vec![0u8; rect.area().div_ceil(8)], Planes::with_rim(Rim::Unwanted));
-        let is_void = grid.is_void(rect)?;
-        if is_void {
-            (0..rect.area()).step_by(8).for_each(|i| bits[i / 8] = u8::MAX >> (i + 8).saturating_sub(rect.area()));
-        }
+        let (is_void, mut planes) =
+            (grid.is_void(rect)?, Planes { reader: Reader::Holes, ..Planes::with_rim(Rim::Unwanted) });
+        let mut holes = vec![is_void; rect.area()];
         for part in rects::parts(rect, 256, 256).filter(|_| !is_void) {
             grid.planes(part, &mut planes)?;
-            for (i, _) in planes.scores.holes().into_iter().enumerate().filter(|&(_, is_hole)| is_hole) {
-                let i = rects::index(rect, part.top + (i / part.width) as u64, part.left + (i % part.width) as u64);
-                bits[i / 8] |= 1 << (i % 8);
-            }
+            rects::copy((&planes.scores.holes(), part), (&mut holes, rect), 1);
         }
+        let bits = bits_of(&holes);
         let is_whole = bits.iter().all(|&byte| byte == 0);
         Ok(if is_whole { Vec::new() } else { zstd::bulk::compress(&bits, 1).expect("there is memory") })
     }
@@ -79,8 +93,15 @@ impl Holes {
     pub fn blank<T: Copy>(found: &[u8], pixels: usize, values: &mut [T], blank: T) -> Option<()> {
         if !found.is_empty() {
             let bits = Holes::bits(found, pixels)?;
-            let all = values.chunks_exact_mut(values.len() / pixels).enumerate();
-            all.filter(|(i, _)| bits[i / 8] >> (i % 8) & 1 == 1).for_each(|(_, values)| values.fill(blank));
+            let depth = values.len() / pixels;
+            for (values, &byte) in values.chunks_mut(8 * depth).zip(&bits).filter(|&(_, &byte)| byte != 0) {
+                if byte == u8::MAX {
+                    values.fill(blank);
+                    continue;
+                }
+                let holes = values.chunks_exact_mut(depth).enumerate().filter(|(i, _)| byte >> i & 1 == 1);
+                holes.for_each(|(_, values)| values.fill(blank));
+            }
         }
         Some(())
     }

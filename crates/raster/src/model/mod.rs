@@ -350,13 +350,13 @@ impl Grid for ScoredGrid {
     }
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
-        if self.is_void(rect)? {
-            planes.scores = self.scores.of_holes(rect);
+        let is_void = self.is_void(rect)?;
+        planes.scores = if is_void { self.scores.of_holes(rect) } else { self.scores.read(rect)? };
+        if is_void || planes.reader == seamline_model::planes::Reader::Holes {
             planes.resize_edges(rect);
             [&mut planes.across, &mut planes.along].into_iter().for_each(|edges| edges.fill(0));
             return Ok(());
         }
-        planes.scores = self.scores.read(rect)?;
         self.fill_edges(rect, planes)
     }
 

@@ -253,9 +253,12 @@ impl Scores {
                 Holes::None => {}
                 Holes::All => note(&vec![false; part.area()], part),
                 Holes::Some(bits) => {
-                    let mut valid = Vec::with_capacity(part.area());
+                    let (mut valid, mut flags) = (Vec::with_capacity(part.area()), Vec::new());
                     for first in (part.top..part.bottom()).map(|y| rects::index(block, y, part.left)) {
-                        valid.extend((first..first + part.width).map(|i| bits[i / 8] >> (i % 8) & 1 == 1));
+                        flags.clear();
+                        let bytes = &bits[first / 8..(first + part.width).div_ceil(8)];
+                        flags.extend(bytes.iter().map(|&byte| planes::flags_of_byte(byte)));
+                        valid.extend_from_slice(&flags.as_flattened()[first % 8..][..part.width]);
                     }
                     note(&valid, part);
                 }
@@ -297,11 +300,10 @@ impl Scores {
         let (converted, found) = copies::collect(|| reading_once(|| self.converter.convert(block, &places, take)));
         let Converted { valid, has_moved } = converted?;
         origins.get_or_init(|| found);
-        let pack = |eight: &[bool]| eight.iter().rev().fold(0, |bits, &is_valid| bits << 1 | u8::from(is_valid));
         let (holes, holes_bytes) = match valid.iter().fold((true, false), |(all, any), it| (all & it, any | it)) {
             (true, _) => (Holes::None, 0),
             (_, false) => (Holes::All, 0),
-            _ => (Holes::Some(valid.chunks(8).map(pack).collect()), block.area() / 8),
+            _ => (Holes::Some(super::holes::bits_of(&valid)), block.area() / 8),
         };
         let bytes = holes_bytes + size_of_val(&offsets[..]);
         let summary = Arc::new(Summary { holes, offsets, has_moved, was_spent: false.into() });

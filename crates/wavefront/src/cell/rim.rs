@@ -32,17 +32,24 @@ pub(crate) struct Stub {
 }
 
 /// A cell's part of the seams.
+#[derive(Default)]
 pub(crate) struct Rim {
     pub stubs: Vec<Stub>,
     /// `[stub][plane]`, in rough units.
     pub multipliers: Vec<i16>,
-    /// `[diagonal][plane]`: the steering less the multipliers. Empty if there are no stubs.
+    /// `[diagonal][plane]`: the steering less the multipliers. Empty if there are no stubs, or the cell is bare.
     pub biases: Vec<Words>,
     /// `[stub][plane]`, in the job's units: the seam messages of the last proof.
     pub sent: Vec<i32>,
 }
 
 impl Seam<'_> {
+    /// Whether an edge adds anything to its pixel's costs. The tile beyond may count on an answer to that.
+    #[inline(always)]
+    pub(crate) fn presses(&self, edge: usize, labels: usize) -> bool {
+        self.multipliers[edge * self.stride..][..labels].iter().fold(0, |any, word| any | word) != 0
+    }
+
     /// The label that an edge steers its pixel to, unless it charges all alike.
     #[inline(always)]
     pub(crate) fn favourite(&self, edge: usize, labels: usize) -> Option<Label> {
@@ -58,7 +65,10 @@ impl Cell {
     /// Adds the seams' multipliers to its costs and shares, or with a `sign` of -1 takes them off.
     pub(crate) fn add_multipliers(&mut self, sign: i16) {
         let count = self.palette.len();
-        for (stub, multipliers) in self.rim.stubs.iter().zip(self.rim.multipliers.chunks_exact(count.max(1))) {
+        if self.is_bare() {
+            return;
+        }
+        for (stub, multipliers) in self.rim.stubs.iter().zip(self.rim.multipliers.chunks_exact(count)) {
             for (slot, &multiplier) in self.slots[stub.diagonal * count..].iter_mut().zip(multipliers) {
                 let (cost, share) = (&mut slot.cost.0[stub.lane], &mut slot.share.0[stub.lane]);
                 *cost += sign * multiplier;
@@ -67,33 +77,39 @@ impl Cell {
         }
     }
 
-    /// Gives its planes their multipliers and steering. The rest gets the least of its labels'.
+    /// Gives its planes their multipliers and steering. A rest gets the least of its labels'.
     #[inline(always)]
     pub(crate) fn join(&mut self, seams: &[Option<Seam<'_>>; 4], labels: usize, scale: Scale) {
         if self.rim.stubs.is_empty() {
             return;
         }
         let (count, Rim { stubs, multipliers, biases, .. }) = (self.palette.len(), &mut self.rim);
-        let mut barred = [0; LABELS_MAX];
-        self.palette.named.iter().for_each(|&label| barred[usize::from(label)] = u32::MAX);
-        multipliers.clear();
+        *multipliers = vec![0; stubs.len() * count];
+        if self.slots.is_empty() {
+            return self.rim.sent = vec![0; stubs.len() * count];
+        }
         *biases = vec![Words::default(); DEPTH * count];
-        for stub in stubs {
-            let seam = seams[stub.side as usize].as_ref().expect("a stub has its seam");
-            for (plane, bias) in biases[stub.diagonal * count..][..count].iter_mut().enumerate() {
+        let mut barred = [0; LABELS_MAX];
+        for plane in 0..count {
+            let named = self.palette.named.get(plane);
+            for (label, barred) in barred[..if named.is_none() { labels } else { 0 }].iter_mut().enumerate() {
+                *barred = if self.palette.plane(label as Label) == plane { 0 } else { u32::MAX };
+            }
+            for (i, stub) in stubs.iter().enumerate() {
+                let seam = seams[stub.side as usize].as_ref().expect("a stub has its seam");
                 let mut rough = [0; 2];
                 for (rough, words) in rough.iter_mut().zip([&seam.multipliers, &seam.steering]) {
                     let words = &words[stub.edge * seam.stride..][..labels];
-                    let word = match self.palette.named.get(plane) {
+                    let word = match named {
                         Some(&label) => words[usize::from(label)],
                         None => {
                             words.iter().zip(&barred).fold(u32::MAX, |least, (word, barred)| least.min(word | barred))
                         }
                     };
-                    *rough = (word >> scale.shift).min(scale.cap as u32) as i16;
+                    *rough = (word >> scale.shift).min(scale.span as u32) as i16;
                 }
-                multipliers.push(rough[0]);
-                bias.0[stub.lane] += rough[1] - rough[0];
+                multipliers[i * count + plane] = rough[0];
+                biases[stub.diagonal * count + plane].0[stub.lane] += rough[1] - rough[0];
             }
         }
         self.add_multipliers(1);

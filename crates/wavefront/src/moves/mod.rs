@@ -10,7 +10,7 @@ pub use binary::{fuse_by_cut, move_to};
 pub use cut::Cut;
 
 /// Labelings are compared this many pixels at a time, since most of them agree.
-const RUN: usize = 32;
+const RUN: usize = 64;
 
 /// The terms of a tile's steered energy. A pixel's place is its row and column.
 pub trait Terms {
@@ -74,14 +74,22 @@ fn place(terms: &impl Terms, pixel: usize) -> (usize, usize) {
 
 /// The pixels at which two labelings differ.
 pub fn differences(one: &[Label], other: &[Label]) -> Vec<usize> {
-    let (runs, others) = (one.as_chunks::<RUN>().0, other.as_chunks::<RUN>().0);
-    let unlike: Vec<usize> = (0..runs.len()).filter(|&i| runs[i] != others[i]).collect();
-    let mut pixels = Vec::with_capacity(unlike.len() * RUN + one.len() % RUN);
-    let mut compare = |range: std::ops::Range<usize>| pixels.extend(range.filter(|&pixel| one[pixel] != other[pixel]));
-    for i in unlike {
-        compare(i * RUN..(i + 1) * RUN);
+    let (runs, others, mut pixels) = (one.as_chunks::<RUN>().0, other.as_chunks::<RUN>().0, Vec::new());
+    for (i, (run, theirs)) in runs.iter().zip(others).enumerate() {
+        if run.iter().zip(theirs).fold(0, |any, (own, theirs)| any | (own ^ theirs)) == 0 {
+            continue;
+        }
+        let words = run.as_chunks().0.iter().zip(theirs.as_chunks().0);
+        let words = words.map(|(&own, &theirs)| u64::from_le_bytes(own) ^ u64::from_le_bytes(theirs));
+        for (j, mut word) in words.enumerate() {
+            while word != 0 {
+                let byte = word.trailing_zeros() / 8;
+                pixels.push(i * RUN + 8 * j + byte as usize);
+                word &= !(0xff << (8 * byte));
+            }
+        }
     }
-    compare(runs.len() * RUN..one.len());
+    pixels.extend((runs.len() * RUN..one.len()).filter(|&pixel| one[pixel] != other[pixel]));
     pixels
 }
 

@@ -6,7 +6,7 @@ use seamline_model::simd::Simd;
 use seamline_model::{Label, vectorised};
 
 use super::Tile;
-use crate::lanes::{LANES, Vector, Words, load, splat, to_diagonals};
+use crate::lanes::{DEPTH, LANES, Vector, Words, load, splat, to_diagonals};
 use crate::layout::{GROUP_CELLS, Layout, Slant};
 use crate::source::read_rows;
 
@@ -55,11 +55,20 @@ impl Tile<'_> {
             is_touched[first..=last].fill(true);
         }
         let touched: Vec<usize> = (0..is_touched.len()).filter(|&index| is_touched[index]).collect();
-        let lacks_any = |&&index: &&usize| named.iter().any(|&label| !self.cells[index].palette.names(label));
-        let mut wishes: Vec<_> = touched.iter().filter(lacks_any).map(|&index| (index, self.wish(index))).collect();
-        wishes.iter_mut().for_each(|(_, wish)| named.iter().for_each(|&label| wish.name(label)));
+        let mut wishes = Vec::new();
+        for &index in &self.all {
+            let (cell, wanted) = (&self.cells[index], if is_touched[index] { named } else { &[] });
+            // The flows end on the shore, whose cells must take them up.
+            let is_near = is_touched[index] || cell.neighbours().any(|other| is_touched[other]);
+            if (is_near && cell.is_bare()) || wanted.iter().any(|&label| !cell.palette.names(label)) {
+                let mut wish = self.wish(index);
+                wanted.iter().for_each(|&label| wish.name(label));
+                wishes.push((index, wish));
+            }
+        }
         let planes = self.planes.clone();
         self.screen(&self.rough_costs(&planes), wishes, false);
+        let touched = self.with_planes(&touched);
 
         let mut leans = vec![0; self.model.labels.min(named.len() + 1) * LANES * layout.width];
         for strip in touched.chunk_by(|&a, &b| layout.slant(a).top == layout.slant(b).top) {
@@ -106,7 +115,7 @@ impl Tile<'_> {
         for group in cells.chunk_by(|a, b| a / GROUP_CELLS == b / GROUP_CELLS) {
             let slant = Slant { top: 0, ..self.layout.slant(group[0] / GROUP_CELLS * GROUP_CELLS) };
             for (leans, rows) in planes.clone().zip(&mut rows) {
-                read_rows(leans, (strip, slant), UNCOVERED, |word| word, rows);
+                read_rows::<S, _>(leans, (strip, slant), UNCOVERED, rows);
             }
             for &index in group {
                 let cell = &mut self.cells[index];
@@ -115,7 +124,8 @@ impl Tile<'_> {
                     // A tile that has run out of planes may have a rest although the flows have none.
                     let source = named.iter().position(|label| cell.palette.named.get(plane) == Some(label));
                     let leans = to_diagonals::<S>(&rows[source.unwrap_or(rows.len() - 1)], index);
-                    for (diagonal, lean) in leans.into_iter().enumerate() {
+                    for diagonal in 0..DEPTH {
+                        let lean = leans[diagonal];
                         let (slot, stays) =
                             (&mut cell.slots[diagonal * cell.palette.len() + plane], lean.simd_eq(UNCOVERED));
                         slot.share = stays.select(load::<S>(&slot.share), (load::<S>(&slot.cost) >> 1) + lean).stored();

@@ -7,14 +7,14 @@ use std::cmp::Reverse;
 use seamline_model::Label;
 
 use super::Tile;
+use crate::cell::Few;
 use crate::lanes::{DEPTH, LANES, Words};
-use crate::model::Model;
 
 /// A cell is worth keeping after so many sweeps.
 const SWEEPS_MIN: u32 = 12;
 
-/// Its index, the number of labels that it names less 1, and its widenings.
-const HEADER_BYTES: usize = 6;
+/// Its index, the number of labels that it names less 1, its rests, and its widenings.
+const HEADER_BYTES: usize = 7;
 
 const PLANE_BYTES: usize = DEPTH * size_of::<Words>();
 
@@ -27,11 +27,11 @@ pub(crate) struct Kept<'a> {
 }
 
 impl<'a> Kept<'a> {
-    pub fn decode(mut bytes: &'a [u8], model: &Model) -> Vec<Kept<'a>> {
+    pub fn decode(mut bytes: &'a [u8]) -> Vec<Kept<'a>> {
         let mut all = Vec::new();
-        while let Some((&[a, b, c, d, last, widenings], rest)) = bytes.split_first_chunk::<HEADER_BYTES>() {
+        while let Some((&[a, b, c, d, last, rests, widenings], rest)) = bytes.split_first_chunk::<HEADER_BYTES>() {
             let (named, rest) = rest.split_at(usize::from(last) + 1);
-            let (shares, rest) = rest.split_at(model.labels.min(named.len() + 1) * PLANE_BYTES);
+            let (shares, rest) = rest.split_at((named.len() + usize::from(rests)) * PLANE_BYTES);
             all.push(Kept { cell: u32::from_le_bytes([a, b, c, d]) as usize, named, widenings, shares });
             bytes = rest;
         }
@@ -57,9 +57,9 @@ impl Tile<'_> {
         for &index in &order[..count] {
             let cell = &self.cells[index];
             bytes.extend((index as u32).to_le_bytes());
-            bytes.extend([(cell.palette.named.len() - 1) as u8, cell.widenings]);
-            bytes.extend(&cell.palette.named);
-            let count = cell.palette.len();
+            let (count, named) = (cell.palette.len(), &cell.palette.named);
+            bytes.extend([(named.len() - 1) as u8, (count - named.len()) as u8, cell.widenings]);
+            bytes.extend(named);
             let mut shares: Vec<Words> = (0..count * DEPTH).map(|i| cell.slot(i % DEPTH, i / DEPTH).share).collect();
             let stubs = cell.rim.stubs.iter().zip(cell.rim.multipliers.chunks_exact(count));
             for (stub, multipliers) in stubs.filter(|(stub, _)| stub.side.is_upright()) {
@@ -73,24 +73,22 @@ impl Tile<'_> {
         bytes
     }
 
-    /// A label that the cell did not name then takes the rest's lean towards the row.
+    /// A label that the cell did not name then takes its rest's lean towards the row.
     pub(crate) fn restore(&mut self, kept: &Kept<'_>) {
-        let cell = &mut self.cells[kept.cell];
+        let (old, cell) = (self.palettes.naming(Few::from_slice(kept.named), self.model), &mut self.cells[kept.cell]);
         cell.add_multipliers(-1);
-        let count = cell.palette.len();
+        let (count, places) =
+            (cell.palette.len(), Few::from_iter(cell.palette.delegates().map(|label| old.plane(label))));
+        let mut costs = vec![[0; LANES]; old.len()];
         for diagonal in 0..DEPTH {
             let slots = &mut cell.slots[diagonal * count..][..count];
-            let place = |plane: usize| {
-                cell.palette.named.get(plane).and_then(|label| kept.named.iter().position(|it| it == label))
-            };
-            let mut rest = [i16::MAX; LANES];
-            for plane in (0..count).filter(|&plane| place(plane).is_none()) {
-                rest.iter_mut().zip(slots[plane].cost.0).for_each(|(least, cost)| *least = cost.min(*least));
+            costs.fill([i16::MAX; LANES]);
+            for (slot, &place) in slots.iter().zip(&places) {
+                costs[place].iter_mut().zip(slot.cost.0).for_each(|(least, cost)| *least = cost.min(*least));
             }
-            for (plane, slot) in slots.iter_mut().enumerate() {
-                let at = place(plane).unwrap_or(kept.named.len()) * PLANE_BYTES + diagonal * size_of::<Words>();
+            for (slot, &place) in slots.iter_mut().zip(&places) {
+                let (at, before) = (place * PLANE_BYTES + diagonal * size_of::<Words>(), costs[place]);
                 let share: Words = bytemuck::pod_read_unaligned(&kept.shares[at..][..size_of::<Words>()]);
-                let before = if place(plane).is_some() { slot.cost.0 } else { rest };
                 slot.share.0 =
                     std::array::from_fn(|i| i16::from_le(share.0[i]).wrapping_add((slot.cost.0[i] - before[i]) / 2));
             }

@@ -2,8 +2,11 @@
 
 use std::cmp::Reverse;
 
+use fearless_simd::prelude::*;
+use fearless_simd::u8x64;
 use seamline_model::planes::{AREA, Costs, SIDE};
-use seamline_model::{LABELS_MAX, Label, Side};
+use seamline_model::simd::Simd;
+use seamline_model::{LABELS_MAX, Label, Side, vectorised};
 
 use super::Tile;
 use crate::cell::Stub;
@@ -38,7 +41,8 @@ impl Terms for Tile<'_> {
         let Spot { cell, diagonal, lane } = self.layout.spot(place);
         let cell = &self.cells[cell];
         let slot = cell.palette.names(label).then(|| diagonal * cell.palette.len() + cell.palette.plane(label))?;
-        Some(i64::from(cell.slots[slot].cost.0[lane] + cell.rim.biases.get(slot).map_or(0, |bias| bias.0[lane])))
+        let cost = cell.slots.get(slot).map_or(0, |slot| slot.cost.0[lane]);
+        Some(i64::from(cost + cell.rim.biases.get(slot).map_or(0, |bias| bias.0[lane])))
     }
 
     #[inline(always)]
@@ -51,10 +55,7 @@ impl Terms for Tile<'_> {
 
     #[inline(always)]
     fn charge(&self, weight: u32, first: Label, second: Label) -> i64 {
-        match &self.model.grades {
-            Some(grades) => grades.rough_charge(weight, first, second).into(),
-            None => (weight * self.model.distance(first, second)).into(),
-        }
+        self.model.rough_charge(weight, self.scale.ban, first, second).into()
     }
 
     #[inline(always)]
@@ -100,7 +101,7 @@ impl Tile<'_> {
 
     /// Expansion moves in the cells that are `awake`, for the labels that are in use there.
     pub(crate) fn expand(&mut self, labels: &mut [Label], awake: &[usize]) {
-        let (layout, mut totals) = (self.layout, [0; LABELS_MAX]);
+        let (layout, mut totals, awake) = (self.layout, [0; LABELS_MAX], &self.with_planes(awake)[..]);
         let mut votes = vec![[0; LABELS_MAX]; awake.len()];
         for (&index, votes) in awake.iter().zip(&mut votes) {
             for label in layout.pixels(index).map(|(y, x)| usize::from(labels[y * layout.width + x])) {
@@ -117,7 +118,7 @@ impl Tile<'_> {
                 |(_, votes): &(&usize, &[u16; LABELS_MAX])| votes[label] >= if is_favourite { 1 } else { VOTES_MIN };
             let mut sources: Vec<usize> = awake.iter().zip(&votes).filter(has_votes).map(|(&index, _)| index).collect();
             while let Some(source) = sources.pop() {
-                for index in self.cells[source].beside.into_iter().flatten().chain([source]) {
+                for index in self.cells[source].neighbours().chain([source]) {
                     let cell = &self.cells[index];
                     if cell.is_awake
                         && !std::mem::replace(&mut area[index], true)
@@ -160,47 +161,39 @@ impl Tile<'_> {
 
     /// Scores a labeling, whose `pixels` cost so much in the grid's units.
     pub(super) fn score(&self, labels: &[Label], pixels: u64) -> Score {
-        let (model, width, step) = (self.model, self.layout.width, u64::from(self.model.step));
-        let pixels = pixels.min(1 << (56 - model.shift)) << model.shift;
-        let mut score = Score { energy: pixels as i64, charges: [0; 2] };
-        let codes = |row: &[Label], codes: &mut Vec<i16>| {
-            codes.clear();
-            codes.extend(row.iter().map(|&label| if model.is_tree() { model.code(label) } else { label.into() }));
+        let (model, width) = (self.model, self.layout.width);
+        // The sum of the edges' strengths times their penalties, and those penalties: in all, and where there is a strength.
+        let (mut charged, mut penalties, mut strong) = (0, 0, 0);
+        vectorised!(model.isa, S => for (y, row) in labels.chunks_exact(width).enumerate() {
+            let across = (&row[..width - 1], &row[1..], &self.planes.across[y * (width + 1) + 1..]);
+            let above = &labels[y.saturating_sub(1) * width..][..width];
+            for (firsts, seconds, strengths) in [across, (above, row, &self.planes.along[y * width..])] {
+                each_difference::<S>(firsts, seconds, #[inline(always)] |x| {
+                    let penalty = u64::from(model.penalty(firsts[x], seconds[x]));
+                    charged += u64::from(strengths[x]) * penalty;
+                    (penalties, strong) = (penalties + penalty, strong + if strengths[x] > 0 { penalty } else { 0 });
+                });
+            }
+        });
+        let energy = (pixels.min(1 << (56 - model.shift)) + charged) << model.shift;
+        Score { energy: energy as i64, charges: [strong, penalties - strong] }
+    }
+}
+
+/// Visits the places at which two rows of labels differ.
+#[inline(always)]
+fn each_difference<S: Simd>(one: &[Label], other: &[Label], mut visit: impl FnMut(usize)) {
+    const RUN: usize = 64;
+    for start in (0..one.len()).step_by(RUN) {
+        let mut places = match (one[start..].first_chunk::<RUN>(), other[start..].first_chunk::<RUN>()) {
+            (Some(one), Some(other)) => {
+                u8x64::load_array_ref(S::proof(), one).simd_ne(u8x64::load_array_ref(S::proof(), other)).to_bitmask()
+            }
+            _ => (start..one.len()).fold(0, |places, x| places | u64::from(one[x] != other[x]) << (x - start)),
         };
-        let (mut row, mut above) = (Vec::new(), Vec::new());
-        model.isa.run(
-            #[inline(always)]
-            || {
-                for (y, labels) in labels.chunks_exact(width).enumerate() {
-                    std::mem::swap(&mut row, &mut above);
-                    codes(labels, &mut row);
-                    let across = (&row[..width - 1], &row[1..], &self.planes.across[y * (width + 1) + 1..]);
-                    for (firsts, seconds, strengths) in [across, (&above, &row, &self.planes.along[y * width..])] {
-                        if let Some(grades) = &model.grades {
-                            for ((&first, &second), &strength) in
-                                firsts.iter().zip(seconds).zip(strengths).filter(|((a, b), _)| a != b)
-                            {
-                                let penalty = grades.penalty(first as Label, second as Label);
-                                score.energy += i64::from(strength * penalty) << model.shift;
-                                score.charges[usize::from(strength == 0)] += u64::from(penalty);
-                            }
-                            continue;
-                        }
-                        let (mut charged, mut charges, mut strong) = (0, 0, 0);
-                        for ((first, second), &strength) in firsts.iter().zip(seconds).zip(strengths) {
-                            let distance = u32::from(first != second) + u32::from((first ^ second) as u16 > 0xff);
-                            charged += u64::from(strength * distance);
-                            (charges, strong) = (charges + distance, strong + if strength > 0 { distance } else { 0 });
-                        }
-                        score.energy += (charged * u64::from(model.weight(1))) as i64;
-                        score.charges = [
-                            score.charges[0] + step * u64::from(strong),
-                            score.charges[1] + step * u64::from(charges - strong),
-                        ];
-                    }
-                }
-            },
-        );
-        score
+        while places != 0 {
+            visit(start + places.trailing_zeros() as usize);
+            places &= places - 1;
+        }
     }
 }

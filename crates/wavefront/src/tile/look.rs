@@ -10,13 +10,16 @@ use seamline_model::{Label, Side, vectorised};
 
 use super::Tile;
 use super::sweep::{Fetcher, Inbox};
-use crate::cell::{Cell, Measures};
-use crate::grades::Grades;
+use crate::cell::{Cell, Measures, Palette, Slot};
 use crate::lanes::{
-    DEPTH, Diagonals, LANES, Narrow, Sum, Vector, Words, from_above, from_below, inlined, load, scaled, splat,
+    DEPTH, Diagonals, LANES, Narrow, Sum, Vector, Words, from_above, from_below, inlined, load, look_up, scaled, splat,
     to_byte_rows,
 };
-use crate::model::{Code, GROUP};
+use crate::layout::Layout;
+use crate::message::{Detours, stored};
+use crate::model::{Code, GROUP, Model};
+use crate::source::strength;
+use crate::table::{FORBIDDEN, Table};
 
 /// The labels to the left of a cell's first diagonal, and above its first row.
 struct Behind {
@@ -24,47 +27,113 @@ struct Behind {
     above: [Code; DEPTH],
 }
 
+impl Behind {
+    #[inline(always)]
+    fn of(cells: &[Cell], cell: &Cell) -> Behind {
+        let left = cell.beside(Side::Left).map_or(cell.labels[0], |left| cells[left].labels[DEPTH - 1]);
+        let (labels, lane) = cell.beside(Side::Top).map_or((&cell.labels, 0), |top| (&cells[top].labels, LANES - 1));
+        Behind { left, above: std::array::from_fn(|diagonal| labels[diagonal].0[lane]) }
+    }
+}
+
+/// Writes a cell's labels among those of its tile.
+#[inline(always)]
+pub(super) fn show(layout: Layout, index: usize, rows: &[[Label; DEPTH]; LANES], shown: &mut [Label]) {
+    let slant = layout.slant(index);
+    if slant.left >= LANES as isize && slant.left as usize + DEPTH <= layout.width {
+        let corner = slant.top * layout.width + slant.left as usize;
+        for row in layout.rows(slant) {
+            shown[corner + row * (layout.width - 1)..][..DEPTH].copy_from_slice(&rows[row]);
+        }
+        return;
+    }
+    for row in layout.rows(slant) {
+        let (places, left) = layout.inside(slant, row, DEPTH);
+        let shown = &mut shown[(slant.top + row) * layout.width + left..];
+        match places.len() {
+            DEPTH => shown[..DEPTH].copy_from_slice(&rows[row]),
+            _ => shown.iter_mut().zip(&rows[row][places]).for_each(|(shown, &label)| *shown = label),
+        }
+    }
+}
+
 impl Tile<'_> {
     /// Labels some cells anew, in ascending order, and shows their labels.
     pub(crate) fn round(&mut self, which: &[usize]) {
-        let Tile { model, layout, cells, inbox, shown, .. } = self;
-        vectorised!(model.isa, S => for (i, &index) in which.iter().enumerate() {
-            let next = Fetcher::of(&cells[*which.get(i + 1).unwrap_or(&index)]);
-            let (labels, measures) = match &model.grades {
-                Some(grades) => look::<S, _, true>(cells, &cells[index], inbox, grades, next),
-                None => look::<S, _, true>(cells, &cells[index], inbox, Even { is_tree: model.is_tree() }, next),
-            };
-            (cells[index].measures, cells[index].is_stale) = (measures, false);
-            let old = &cells[index].labels;
-            let last_row = (0..DEPTH).any(|i| old[i].0[LANES - 1] != labels[i].0[LANES - 1]);
-            for (side, has_changed) in [(Side::Right, old[DEPTH - 1] != labels[DEPTH - 1]), (Side::Bottom, last_row)] {
+        vectorised!(self.model.isa, S => for (i, &index) in which.iter().enumerate() {
+            let Some(labels) = self.look_at::<S, true>(index, &which[i + 1..]) else { continue };
+            let (cells, mut changes) = (&mut self.cells, splat::<S>(0));
+            for diagonal in 0..DEPTH {
+                changes |= load::<S>(&cells[index].labels[diagonal]) ^ load::<S>(&labels[diagonal]);
+            }
+            if changes.simd_eq(0).all_true() {
+                continue;
+            }
+            let in_last_diagonal = load::<S>(&cells[index].labels[DEPTH - 1]).simd_ne(load::<S>(&labels[DEPTH - 1])).any_true();
+            for (side, has_changed) in [(Side::Right, in_last_diagonal), (Side::Bottom, changes[LANES - 1] != 0)] {
                 cells[index].beside(side).into_iter().for_each(|other| cells[other].is_stale |= has_changed);
             }
-            cells[index].labels = labels;
-            let (slant, rows) = (layout.slant(index), to_byte_rows::<S>(&labels));
-            for row in layout.rows(slant) {
-                let (places, left) = layout.inside(slant, row, DEPTH);
-                let shown = &mut shown[(slant.top + row) * layout.width + left..];
-                match places.len() {
-                    DEPTH => shown[..DEPTH].copy_from_slice(&rows[row]),
-                    length => shown[..length].copy_from_slice(&rows[row][places]),
-                }
+            for diagonal in 0..DEPTH {
+                cells[index].labels[diagonal] = load::<S>(&labels[diagonal]).stored();
             }
+            show(self.layout, index, &to_byte_rows::<S>(&labels), &mut self.shown);
         })
     }
 
     /// Brings the measures of all cells up to date.
     pub(crate) fn measure(&mut self) {
-        let Tile { model, cells, all, inbox, .. } = self;
-        let stale: Vec<usize> = all.iter().copied().filter(|&index| cells[index].is_stale).collect();
-        vectorised!(model.isa, S => for (i, &index) in stale.iter().enumerate() {
-            let next = Fetcher::of(&cells[*stale.get(i + 1).unwrap_or(&index)]);
-            let (_, measures) = match &model.grades {
-                Some(grades) => look::<S, _, false>(cells, &cells[index], inbox, grades, next),
-                None => look::<S, _, false>(cells, &cells[index], inbox, Even { is_tree: model.is_tree() }, next),
-            };
-            (cells[index].measures, cells[index].is_stale) = (measures, false);
+        let stale: Vec<usize> = self.all.iter().copied().filter(|&index| self.cells[index].is_stale).collect();
+        vectorised!(self.model.isa, S => for (i, &index) in stale.iter().enumerate() {
+            self.look_at::<S, false>(index, &stale[i + 1..]);
         })
+    }
+
+    /// Measures a cell, and gives its labels unless it is bare. Those that are `next` are fetched meanwhile.
+    #[inline(always)]
+    fn look_at<S: Simd, const ROUNDS: bool>(&mut self, index: usize, next: &[usize]) -> Option<Diagonals> {
+        let (cells, inbox) = (&self.cells[..], &mut self.inbox);
+        let (cell, behind) = (&cells[index], Behind::of(cells, &cells[index]));
+        if cell.is_bare() {
+            let code = cell.labels[0].0[0];
+            let is_alone = load::<S>(&behind.left).simd_eq(code).all_true() && behind.above == [code; DEPTH];
+            let energy = if is_alone { 0 } else { self.borders_of_bare(index, &behind) };
+            (self.cells[index].measures.energy, self.cells[index].is_stale) = (energy, false);
+            return None;
+        }
+        let next = Fetcher::of(cells, index, next.iter().copied());
+        inbox.fetch_flows::<S, true>(cells, cell);
+        let (labels, measures) = match &self.model.table {
+            Some(table) => S::apart(
+                #[inline(always)]
+                || look::<S, _, ROUNDS>(cell, &behind, inbox, table, next),
+            ),
+            None => S::apart(
+                #[inline(always)]
+                || look::<S, _, ROUNDS>(cell, &behind, inbox, self.model, next),
+            ),
+        };
+        (self.cells[index].measures, self.cells[index].is_stale) = (measures, false);
+        Some(labels)
+    }
+
+    /// What the edges to the left of a bare cell and above it charge.
+    fn borders_of_bare(&self, index: usize, behind: &Behind) -> i32 {
+        let (layout, slant, own) = (self.layout, self.layout.slant(index), self.cells[index].palette.named[0]);
+        let charge = |other: Code, (row, diagonal): (usize, usize), side: Side| {
+            let (y, x) = (slant.top + row, slant.left + diagonal as isize - row as isize);
+            let is_inner = layout.rows(slant).contains(&row)
+                && (isize::from(side == Side::Left)..layout.width as isize).contains(&x)
+                && (y > 0 || side == Side::Left);
+            if other as Label == own || !is_inner {
+                return 0;
+            }
+            let weight = self.model.weight(strength(&self.planes, layout.width, (y, x as usize), side));
+            self.model.rough_charge(weight >> self.scale.shift, self.scale.ban, other as Label, own) as i32
+        };
+        let left = behind.left.0.iter().zip(0..);
+        let left =
+            left.map(|(&other, row)| charge(other, (row, 0), Side::Left) + charge(other, (row + 1, 0), Side::Top));
+        left.chain((0..DEPTH).map(|diagonal| charge(behind.above[diagonal], (0, diagonal), Side::Top))).sum()
     }
 
     /// A cell's part of the gap, in rough units.
@@ -76,133 +145,134 @@ impl Tile<'_> {
     }
 }
 
-/// The codes of some pixels' labels, and under grades their rough stems and kin lengths.
-type Labels<S> = [Narrow<S>; 3];
+/// What edges of some weights charge between a plane and the codes of their first pixels.
+trait Charges: Copy {
+    /// Whether a palette can be no metric.
+    const HAS_DETOURS: bool;
 
-/// What an edge saves on its cap.
-trait Savings: Copy {
-    fn of_code(self, code: Code) -> [i16; 3];
-    fn of_codes<S: Simd>(self, codes: &Words) -> Labels<S>;
-    fn cap<S: Simd>(self, weight: Narrow<S>) -> Narrow<S>;
-    fn between<S: Simd>(self, one: Labels<S>, other: Labels<S>, weight: Narrow<S>) -> Narrow<S>;
-    fn beside_rest<S: Simd>(self, other: Labels<S>, weight: Narrow<S>) -> Narrow<S>;
+    fn of_label<S: Simd>(self, palette: &Palette, code: Code, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S>;
+    /// The least for the labels of one of the palette's rests.
+    fn of_rest<S: Simd>(self, palette: &Palette, rest: usize, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S>;
 }
 
-#[derive(Clone, Copy)]
-struct Even {
-    is_tree: bool,
-}
+/// Without a table.
+impl Charges for &Model {
+    const HAS_DETOURS: bool = false;
 
-impl Savings for Even {
     inlined! {
-        fn of_code(self, code: Code) -> [i16; 3] { [code, 0, 0] }
-        fn of_codes<S: Simd>(self, codes: &Words) -> Labels<S> { [load(codes), splat(0), splat(0)] }
-        fn cap<S: Simd>(self, weight: Narrow<S>) -> Narrow<S> { if self.is_tree { weight + weight } else { weight } }
-        fn between<S: Simd>(self, [one, ..]: Labels<S>, [other, ..]: Labels<S>, weight: Narrow<S>) -> Narrow<S> {
-            let equal = one.simd_eq(other).select(weight, splat(0));
-            if self.is_tree { (one & GROUP).simd_eq(other & GROUP).select(equal + weight, equal) } else { equal }
+        fn of_label<S: Simd>(self, _: &Palette, code: Code, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S> {
+            let charges = others.simd_ne(code).select(weights, splat(0));
+            if self.is_tree() { (others & GROUP).simd_ne(code & GROUP).select(charges + weights, charges) } else { charges }
         }
-        fn beside_rest<S: Simd>(self, _: Labels<S>, weight: Narrow<S>) -> Narrow<S> { self.cap(weight) - weight }
+        fn of_rest<S: Simd>(self, _: &Palette, _: usize, _: Narrow<S>, weights: Narrow<S>) -> Narrow<S> { weights }
     }
 }
 
-impl Savings for &Grades {
+impl Charges for &Table {
+    const HAS_DETOURS: bool = true;
+
     inlined! {
-        fn of_code(self, code: Code) -> [i16; 3] {
-            [code, self.of(code as Label).stem.rough, self.of(code as Label).kin.rough]
+        fn of_label<S: Simd>(self, palette: &Palette, code: Code, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S> {
+            let row = self.rough_row(usize::from(code as u16 >> 8));
+            others.simd_ne(code).select(by_row(self, row, palette, others, weights), splat(0))
         }
-        fn of_codes<S: Simd>(self, codes: &Words) -> Labels<S> {
-            [load(codes), load(&Words(codes.0.map(|code| self.of_code(code)[1]))), splat(0)]
-        }
-        fn cap<S: Simd>(self, weight: Narrow<S>) -> Narrow<S> { weight }
-        fn between<S: Simd>(self, [code, stem, kin]: Labels<S>, other: Labels<S>, weight: Narrow<S>) -> Narrow<S> {
-            let by_root = scaled(weight, stem) + scaled(weight, other[1]);
-            let charge = (code & GROUP).simd_eq(other[0] & GROUP).select(by_root.min(scaled(weight, kin)), by_root);
-            code.simd_eq(other[0]).select(weight, weight - charge)
-        }
-        fn beside_rest<S: Simd>(self, other: Labels<S>, weight: Narrow<S>) -> Narrow<S> {
-            weight - scaled(weight, other[1]) - weight.part(self.of_rest.stem)
+        fn of_rest<S: Simd>(self, palette: &Palette, rest: usize, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S> {
+            by_row(self, &palette.rest_rows[rest * self.stride()..], palette, others, weights)
         }
     }
 }
 
 #[inline(always)]
-fn splats<S: Simd>([code, stem, kin]: [i16; 3]) -> Labels<S> {
-    [splat(code), splat(stem), splat(kin)]
+fn by_row<S: Simd>(table: &Table, row: &[i16], palette: &Palette, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S> {
+    let factors = look_up(row, table.groups(), (others.cast_unsigned() >> 8).cast_signed());
+    factors.simd_eq(FORBIDDEN).select(weights.banned(palette.ban), scaled(weights, factors))
 }
 
+/// The `inbox` has the flows from the right and from below.
 #[inline(always)]
-fn look<S: Simd, T: Savings, const ROUNDS: bool>(
-    cells: &[Cell],
+fn look<S: Simd, T: Charges, const ROUNDS: bool>(
     cell: &Cell,
+    behind: &Behind,
     inbox: &mut Inbox,
-    savings: T,
+    charges: T,
     mut next: Fetcher,
 ) -> (Diagonals, Measures) {
-    inbox.fetch_flows::<S, true>(cells, cell);
-    let mut behind = Behind {
-        left: cell.beside(Side::Left).map_or(Words::default(), |it| cells[it].labels[DEPTH - 1]),
-        above: [0; DEPTH],
-    };
-    if let Some(above) = cell.beside(Side::Top) {
-        behind.above = cells[above].labels.each_ref().map(|labels| labels.0[LANES - 1]);
-    }
-    let (codes, named) = (&cell.palette.codes[..], cell.palette.named.len());
-    let (count, zero) = (codes.len(), splat::<S>(0));
-    let notes = &inbox.notes.planes[..count];
+    let (palette, zero, highest) = (&*cell.palette, splat::<S>(0), splat::<S>(i16::MAX));
+    let (codes, named, count) = (&palette.codes[..], palette.named.len(), palette.codes.len());
+    let (notes, excesses) = (
+        &inbox.notes.planes[..count],
+        &mut inbox.excesses[..if T::HAS_DETOURS && !palette.is_metric { count } else { 0 }],
+    );
     let (mut energy, mut bound, mut regret) = (Sum::<S>::new(), Sum::<S>::new(), Sum::<S>::new());
-    let (mut labels, mut left) = (cell.labels, savings.of_codes::<S>(&behind.left));
-    let mut dearest = zero;
+    let (mut labels, mut left, mut dearest) = ([Words::ZERO; DEPTH], load::<S>(&behind.left), zero);
     for diagonal in 0..DEPTH {
+        next.fetch_weights(diagonal);
         let (slots, later) = cell.slots[diagonal * count..].split_at(count);
         let later = &(if diagonal + 1 < DEPTH { later } else { &inbox.ahead })[..count];
-        let [code, stem, _] = savings.of_code(behind.above[diagonal]);
-        let above = [from_above(left[0], code), from_above(left[1], stem), zero];
+        let above = from_above(left, behind.above[diagonal]);
         let weights = [load::<S>(&cell.weights.across[diagonal]), load(&cell.weights.above[diagonal])];
-        let (mut least, mut best, mut rest) = (splat::<S>(i16::MAX), splat::<S>(i16::MAX), splat::<S>(i16::MAX));
-        let (mut label, mut cost) = (splats::<S>(savings.of_code(codes[0])), load::<S>(&slots[0].cost));
-        if !ROUNDS {
-            label[0] = load(&labels[diagonal]);
+        if T::HAS_DETOURS && !palette.is_metric {
+            find_excesses::<S>(&mut inbox.detours, palette, weights, slots, excesses);
         }
+        let (mut least, mut best, mut rest) = (highest, highest, highest);
+        let mut label = if ROUNDS { splat(codes[0]) } else { load::<S>(&cell.labels[diagonal]) };
+        let (mut cost, mut paid) = (load::<S>(&slots[0].cost), zero);
         for k in 0..count {
             next.step_for_reading();
             let flows = &later[k].messages;
             let inflow = load::<S>(&flows[0]) + notes[k].rims.lower::<S>(load(&flows[1]), diagonal);
             let (own, [across, down]) = (load::<S>(&slots[k].cost), &slots[k].messages);
-            least = least.min(own.saturating_add(inflow - load(across) - load(down)));
-            let steered = cell.rim.biases.get(diagonal * count + k).map_or(own, |bias| own + load(bias));
-            if k == named {
-                rest = steered.saturating_add(
-                    inflow - savings.beside_rest(left, weights[0]) - savings.beside_rest(above, weights[1]),
-                );
-                break;
+            let balance = inflow - load(across) - load(down);
+            least = least.min(own.saturating_add(excesses.get(k).map_or(
+                balance,
+                #[inline(always)]
+                |it| balance - load(it),
+            )));
+            let steered = cell.rim.biases.get(diagonal * count + k).map_or(
+                own,
+                #[inline(always)]
+                |bias| own + load(bias),
+            );
+            if k >= named {
+                let charged = charges.of_rest(palette, k - named, left, weights[0])
+                    + charges.of_rest(palette, k - named, above, weights[1]);
+                rest = rest.min(steered.saturating_add(inflow + charged));
+                continue;
             }
-            let new = splats::<S>(savings.of_code(codes[k]));
-            let saved = savings.between(new, left, weights[0]) + savings.between(new, above, weights[1]);
-            let score = steered.saturating_add(inflow - saved);
-            let wins = if ROUNDS { score.simd_lt(best) } else { label[0].simd_eq(new[0]) };
-            (best, cost) = (best.min(score), wins.select(own, cost));
-            label = [wins.select(new[0], label[0]), wins.select(new[1], label[1]), wins.select(new[2], label[2])];
+            let charged = charges.of_label(palette, codes[k], left, weights[0])
+                + charges.of_label(palette, codes[k], above, weights[1]);
+            let score = steered.saturating_add(inflow + charged);
+            let wins = if ROUNDS { score.simd_lt(best) } else { label.simd_eq(codes[k]) };
+            (best, cost, paid) = (best.min(score), wins.select(own, cost), wins.select(charged, paid));
+            label = wins.select(splat(codes[k]), label);
         }
-        let caps = savings.cap(weights[0] + weights[1]);
         dearest = dearest.max(cost);
         energy.add(cost);
-        energy.add(caps - savings.between(label, left, weights[0]) - savings.between(label, above, weights[1]));
+        energy.add(paid);
         bound.add(least);
         regret.add(best.saturating_sub(rest).max(zero));
-        (labels[diagonal], left) = (label[0].stored(), label);
+        (labels[diagonal], left) = (label.stored(), label);
     }
-    let outflows = outflows::<S>(cell, &behind);
-    (
-        labels,
-        Measures {
-            energy: energy.total(),
-            bound: bound.total(),
-            outflows,
-            regret: regret.total(),
-            dearest: dearest.reduce_max(),
-        },
-    )
+    let (outflows, dearest) = (outflows::<S>(cell, behind), dearest.reduce_max());
+    (labels, Measures { energy: energy.total(), bound: bound.total(), outflows, regret: regret.total(), dearest })
+}
+
+/// What each plane of a diagonal must leave with its two edges beyond their flows, if its palette is no metric.
+#[inline(always)]
+fn find_excesses<S: Simd>(
+    detours: &mut Detours,
+    palette: &Palette,
+    weights: [Narrow<S>; 2],
+    slots: &[Slot],
+    excesses: &mut [Words],
+) {
+    for (note, slot) in detours.flows().iter_mut().zip(slots) {
+        note.costs = stored(slot.flows::<S>());
+    }
+    for ((note, slot), excess) in detours.mend::<S>(palette, stored(weights)).iter().zip(slots).zip(excesses) {
+        let flows = slot.flows::<S>();
+        *excess = (-(load::<S>(&note.costs[0]) + flows[0]) - (load::<S>(&note.costs[1]) + flows[1])).stored();
+    }
 }
 
 /// See [`Measures::outflows`].
@@ -211,9 +281,16 @@ fn outflows<S: Simd>(cell: &Cell, behind: &Behind) -> [i32; 2] {
     let (left, palette) = (load::<S>(&behind.left), &cell.palette);
     let (above, last) = (from_above(left, 0), &cell.slots[palette.len() - 1].messages);
     let (mut across, mut down) = (load::<S>(&last[0]), load::<S>(&last[1]));
-    for (&code, slot) in palette.codes[..palette.len() - 1].iter().zip(&cell.slots) {
-        across = left.simd_eq(code).select(load(&slot.messages[0]), across);
-        down = above.simd_eq(code).select(load(&slot.messages[1]), down);
+    if palette.is_split {
+        let at = |axis: usize, codes: [Code; LANES]| {
+            Words(std::array::from_fn(|lane| cell.slots[palette.plane(codes[lane] as Label)].messages[axis].0[lane]))
+        };
+        (across, down) = (load(&at(0, left.to_array())), load(&at(1, above.to_array())));
+    } else {
+        for (&code, slot) in palette.codes[..palette.len() - 1].iter().zip(&cell.slots) {
+            across = left.simd_eq(code).select(load(&slot.messages[0]), across);
+            down = above.simd_eq(code).select(load(&slot.messages[1]), down);
+        }
     }
     let mut sum = Sum::<S>::new();
     sum.add(across + from_below(down, 0));

@@ -29,11 +29,9 @@ const NEIGHBOURS_SHARES: i64 = 16;
 const WIDENING_SHARES: i64 = 4;
 
 impl Tile<'_> {
-    /// The cells that have `wishes` are screened on the way. It returns false if they need too many planes.
-    pub(crate) fn open_up(&mut self, costs: &Costs<'_>, wishes: Vec<(usize, Wish)>) -> bool {
-        let (layout, mut waiting) = (self.layout, Vec::new());
-        waiting.resize_with(self.cells.len(), || None);
-        wishes.into_iter().for_each(|(index, wish)| waiting[index] = Some(wish));
+    /// If there are `wishes`, one for each cell, those are screened on the way. It returns false if they need too many planes.
+    pub(crate) fn open_up(&mut self, costs: &Costs<'_>, mut wishes: Vec<Wish>) -> bool {
+        let (layout, mut gaps) = (self.layout, vec![0; self.cells.len()]);
         let strips = layout.height.div_ceil(LANES);
         let high = WINDOW_STRIPS.min(strips);
         // Those of the last window.
@@ -46,14 +44,15 @@ impl Tile<'_> {
                 if own.is_empty() {
                     continue;
                 }
-                if !self.screen(costs, own.iter().filter_map(|&it| Some((it, waiting[it].take()?))).collect(), false) {
+                let due = own.iter().filter_map(|&index| Some((index, std::mem::take(wishes.get_mut(index)?))));
+                if !self.screen(costs, due.collect(), false) {
                     return false;
                 }
                 // The cells to its left and above have been swept without it.
                 let wider = self.window(&band, &groups, 1);
                 let first = wider.iter().filter(|&&index| index / layout.columns() == band.start);
                 let above = first.filter_map(|&index| layout.beside(index, Side::Top));
-                self.settle(costs, &above.chain(wider.iter().copied()).collect::<Vec<_>>());
+                self.settle(costs, &above.chain(wider.iter().copied()).collect::<Vec<_>>(), &mut gaps);
                 (planes, cells) = (own.iter().map(|&index| self.cells[index].palette.len()).sum(), own.len());
             }
         }
@@ -72,8 +71,8 @@ impl Tile<'_> {
         band.clone().flat_map(row).filter(|&index| self.layout.has_pixels(index)).collect()
     }
 
-    /// A cell that names one label is swept only if it turns out to have a gap.
-    fn settle(&mut self, costs: &Costs<'_>, window: &[usize]) {
+    /// A cell that names one label is swept only if it turns out to have a gap. `gaps` has a 0 for each cell, before and after.
+    fn settle(&mut self, costs: &Costs<'_>, window: &[usize], gaps: &mut [i64]) {
         let contested: Vec<usize> =
             window.iter().copied().filter(|&it| self.cells[it].palette.named.len() > 1).collect();
         self.sweep(&contested, RUN);
@@ -81,11 +80,12 @@ impl Tile<'_> {
 
         let energy: i64 = window.iter().map(|&index| i64::from(self.cells[index].measures.energy)).sum();
         let each = (self.model.tolerance * energy as f64) as i64 / window.len() as i64;
-        let gap = |index: usize| if window.binary_search(&index).is_ok() { self.local_gap(index) } else { 0 };
-        let beside = |index: usize| self.cells[index].beside.into_iter().flatten();
-        let is_troubled =
-            |&index: &usize| gap(index) > each || beside(index).any(|it| gap(it) > NEIGHBOURS_SHARES * each);
+        window.iter().for_each(|&index| gaps[index] = self.local_gap(index));
+        let is_troubled = |&index: &usize| {
+            gaps[index] > each || self.cells[index].neighbours().any(|it| gaps[it] > NEIGHBOURS_SHARES * each)
+        };
         let troubled: Vec<usize> = window.iter().copied().filter(is_troubled).collect();
+        window.iter().for_each(|&index| gaps[index] = 0);
         self.widen(costs, &troubled, WIDENING_SHARES * each, false);
         self.sweep(&troubled, RUN);
         self.round(&troubled);

@@ -16,7 +16,9 @@ use seamline_model::{Label, Planes, Side, vectorised};
 use super::sweep::Fetcher;
 use super::{Score, Tile};
 use crate::cell::{Cell, Message, Rim, Slot, Stub, least_of};
-use crate::lanes::{DEPTH, Diagonals, LANES, Rows, Vector, Wide, WideWords, Words, load, splat, to_diagonals};
+use crate::lanes::{
+    DEPTH, Diagonals, LANES, Rows, Vector, Wide, WideWords, Words, load, splat, store_diagonals, to_diagonals,
+};
 use crate::layout::{GROUP_CELLS, Layout, Spot};
 use crate::message::{Front, Note, Notes, stored};
 use crate::model::Model;
@@ -42,6 +44,9 @@ struct Pass {
     slots: Vec<Slot>,
     /// `[diagonal][plane]`, if it touches a seam or there is a witness.
     flows: Vec<[WideWords; 2]>,
+    /// The same for what the second pixels leave with those edges, if the flows are not enough. They are
+    /// not in a palette that is no metric, nor for a seam beyond which a forbidden label may lie.
+    left: Vec<[WideWords; 2]>,
     /// To the left of each diagonal and above it.
     weights: [[WideWords; 2]; DEPTH],
     /// The [fractions](Tile::fractions) of its pixels' labels, and if there are rivals those of each plane.
@@ -85,9 +90,12 @@ impl Tile<'_> {
         // By cell, where its flows to the cell above begin among all.
         let (mut upwards, mut starts) = (Vec::with_capacity(self.planes_in_use), vec![0; cells.len()]);
         let mut bound = 0;
-        for &index in self.all.iter().rev() {
-            let below = cells[index].beside(Side::Bottom).map_or(&[][..], |below| &upwards[starts[below]..]);
-            let (next, cell) = (Fetcher::of(&cells[index.saturating_sub(1)]), &mut cells[index]);
+        // What a bare cell is sent is not below 0, and it sends nothing, so 0 is true as its term.
+        let due: Vec<usize> =
+            self.all.iter().copied().filter(|&it| witness.is_some() || !cells[it].is_bare()).collect();
+        for (i, &index) in due.iter().enumerate().rev() {
+            let below = cells[index].linked(Side::Bottom).map_or(&[][..], |below| &upwards[starts[below]..]);
+            let (next, cell) = (Fetcher::of(cells, index, due[..i].iter().rev().copied()), &mut cells[index]);
             vectorised!(model.isa, S => pass.receive::<S>(cell, below, witness.is_some()));
             if pass.has_nothing_to_add(cell) {
                 pass.pass_over(cell);
@@ -96,7 +104,7 @@ impl Tile<'_> {
                     fractions.read::<S>((model, planes, [&self.fractions, &self.rivals.fractions]), (*layout, *scale), index);
                     pass.take::<S>(cell, index, *scale, &fractions, &self.rivals.labels);
                 });
-                pass.open_seams(cell, *scale, model.weights_max(), |side, edge| {
+                pass.open_seams(cell, model, *scale, |side, edge| {
                     model.weight(strength(planes, layout.width, layout.along(side, edge), side))
                 });
                 bound += match cell.palette.is_tree {
@@ -123,7 +131,8 @@ impl Tile<'_> {
 impl Cell {
     /// Whether it has one label that costs nothing, and the search has left it without flows.
     fn is_plain(&self) -> bool {
-        self.palette.named.len() == 1 && self.sweeps == 0 && self.measures.dearest == 0 && self.rim.stubs.is_empty()
+        let is_idle = self.sweeps == 0 && self.measures.dearest == 0 && self.rim.stubs.is_empty();
+        self.is_bare() || (self.palette.named.len() == 1 && is_idle)
     }
 }
 
@@ -155,7 +164,7 @@ impl Fractions {
         if self.group.replace(first) != Some(first) && scale.shift > model.shift {
             let place = (layout, layout.slant(first));
             for (costs, rows) in [chosen].into_iter().chain(rivals.chunks_exact(chosen.len())).zip(&mut self.costs) {
-                read_rows(costs, place, 0, |word| word as i16, rows);
+                read_rows::<S, i16>(bytemuck::cast_slice(costs), place, 0, rows);
             }
             for (side, rows) in [Side::Left, Side::Top].into_iter().zip(&mut self.weights) {
                 read_weights::<S>((model, planes), place, side, (0, scale.shift), rows);
@@ -172,6 +181,7 @@ impl Pass {
             handed,
             slots: Vec::new(),
             flows: Vec::new(),
+            left: Vec::new(),
             weights: Default::default(),
             fractions: Default::default(),
             of_planes: Vec::new(),
@@ -183,7 +193,7 @@ impl Pass {
     fn receive<S: Simd>(&mut self, cell: &Cell, below: &[[i32; DEPTH]], has_witness: bool) {
         std::mem::swap(&mut self.notes.planes, &mut self.handed);
         let notes = &mut self.notes.planes[..cell.palette.len()];
-        if cell.beside(Side::Right).is_some() {
+        if cell.linked(Side::Right).is_some() {
             cell.receive(
                 Side::Right,
                 notes,
@@ -201,12 +211,14 @@ impl Pass {
         } else {
             notes.iter_mut().for_each(|note| note.costs = Default::default());
         }
-        match cell.beside(Side::Bottom) {
+        match cell.linked(Side::Bottom) {
             Some(_) => cell.receive(Side::Bottom, notes, |note| &mut note.rims.below, |plane| below[plane], least_of),
             None => notes.iter_mut().for_each(|note| note.rims.below = [0; DEPTH]),
         }
         let keeps_flows = has_witness || !cell.rim.stubs.is_empty();
-        self.flows.resize(if keeps_flows { cell.slots.len() } else { 0 }, Default::default());
+        self.flows.resize(if keeps_flows { DEPTH * cell.palette.len() } else { 0 }, Default::default());
+        let is_enough = cell.palette.is_metric && cell.palette.ban.times == 0;
+        self.left.resize(if is_enough { 0 } else { self.flows.len() }, Default::default());
     }
 
     /// Whether a plain cell is sent nothing for its label. No cost and no flow that comes in is below 0, so if none goes
@@ -221,6 +233,7 @@ impl Pass {
     fn pass_over(&mut self, cell: &Cell) {
         self.notes.planes[..cell.palette.len()].fill(Note::default());
         self.flows.fill(Default::default());
+        self.left.fill(Default::default());
     }
 
     #[inline(always)]
@@ -228,18 +241,14 @@ impl Pass {
         self.of_planes.clear();
         for (&rival, rows) in rivals.iter().zip(&fractions.costs[1..]).filter(|it| cell.palette.names(*it.0)) {
             self.of_planes.resize(cell.palette.len(), Default::default());
-            for (words, fraction) in
-                self.of_planes[cell.palette.plane(rival)].iter_mut().zip(to_diagonals::<S>(rows, index))
-            {
-                *words = fraction.stored();
-            }
+            store_diagonals::<S>(rows, index, &mut self.of_planes[cell.palette.plane(rival)]);
         }
-        for (diagonal, fraction) in to_diagonals::<S>(&fractions.costs[0], index).into_iter().enumerate() {
-            self.fractions[diagonal] = fraction.stored();
-        }
+        store_diagonals::<S>(&fractions.costs[0], index, &mut self.fractions);
         let across: &Diagonals = cell.weights.across.first_chunk().expect("there is one more");
         for (axis, rough) in [across, &cell.weights.above].into_iter().enumerate() {
-            for (diagonal, fraction) in to_diagonals::<S>(&fractions.weights[axis], index).into_iter().enumerate() {
+            let fractions = to_diagonals::<S>(&fractions.weights[axis], index);
+            for diagonal in 0..DEPTH {
+                let fraction = fractions[diagonal];
                 let weight = Wide::of(load::<S>(&rough[diagonal]), scale.shift).plus(Wide::of_unsigned(fraction));
                 self.weights[diagonal][axis] = weight.stored();
             }
@@ -247,7 +256,7 @@ impl Pass {
     }
 
     /// Takes the multipliers off its slots. A seam to the right or below gets its message now, and the others an edge.
-    fn open_seams(&mut self, cell: &mut Cell, scale: Scale, weights_max: u32, weight: impl Fn(Side, usize) -> u32) {
+    fn open_seams(&mut self, cell: &mut Cell, model: &Model, scale: Scale, weight: impl Fn(Side, usize) -> u32) {
         let (count, Rim { stubs, multipliers, sent, .. }) = (cell.palette.len(), &mut cell.rim);
         if stubs.is_empty() {
             return;
@@ -266,7 +275,8 @@ impl Pass {
                         [&slot.cost, &slot.share, &slot.messages[axis]].map(|it| i32::from(it.0[lane]));
                     *sent = ((message + if axis == 0 { share } else { cost - share }) >> 1) - i32::from(multipliers[k]);
                 }
-                let (least, cap) = (sent.iter().copied().min().unwrap_or(0), (weight >> scale.shift) * weights_max);
+                let (least, cap) =
+                    (sent.iter().copied().min().unwrap_or(0), scale.span_of(model, weight >> scale.shift));
                 for (k, sent) in sent.iter_mut().enumerate() {
                     let word = (*sent - least).min(cap as i32);
                     terms[k].cost.0[lane] -= multipliers[k] + word as i16;
@@ -289,14 +299,17 @@ impl Pass {
         let (codes, flows) = (&cell.palette.codes[..count], &mut self.flows[..]);
         let mut front = Front::<Wide<S>, Rims, IS_TREE>::new(&mut self.notes, &cell.palette);
         // So no sum passes nine caps.
-        let (lowest, highest) = (splat::<S>(-scale.cap), splat::<S>(scale.cap));
+        let (lowest, highest) = (splat::<S>(-scale.span), splat::<S>(scale.span));
         // The high and the low halves of the constants.
         let mut sums = [i32x16::splat(S::proof(), 0); 2];
         for diagonal in (0..DEPTH).rev() {
+            next.fetch_weights(diagonal);
             let slots = &slots[diagonal * count..][..count];
+            let left = self.left.get_mut(diagonal * count..(diagonal + 1) * count).unwrap_or_default();
+            let weights = [Wide::load(&self.weights[diagonal][0]), Wide::load(&self.weights[diagonal][1])];
             let (labels, fraction) = (load::<S>(&cell.labels[diagonal]), load::<S>(&self.fractions[diagonal]));
             front.advance(
-                [Wide::load(&self.weights[diagonal][0]), Wide::load(&self.weights[diagonal][1])],
+                weights,
                 #[inline(always)]
                 |k, rims, ahead @ [right, below]| {
                     next.step_for_reading();
@@ -311,11 +324,21 @@ impl Pass {
                     let sum = cost.plus(right).plus(below.lower(rims.below[diagonal]));
                     let lean = load::<S>(down).max(lowest).min(highest) - load::<S>(across).max(lowest).min(highest);
                     let row = sum.plus(Wide::of(lean, scale.shift)).half();
+                    if let Some(left) = left.get_mut(k) {
+                        *left = stored([row, sum.minus(row)]);
+                    }
                     [row, sum.minus(row)]
                 },
             );
-            for half in [front.least[0].0, front.least[1].0].as_flattened() {
-                sums = [sums[0] + (*half >> 16), sums[1] + (*half & 0xffff)];
+            for left in left {
+                for axis in 0..2 {
+                    let most = if scale.ban.times > 0 { weights[axis].banned(scale.ban) } else { weights[axis] };
+                    left[axis] = Wide::<S>::load(&left[axis]).minus(front.least[axis]).lesser(most).stored();
+                }
+            }
+            for i in 0..4 {
+                let half = front.least[i / 2].0[i % 2];
+                sums = [sums[0] + (half >> 16), sums[1] + (half & 0xffff)];
             }
         }
         front.finish(
@@ -330,6 +353,11 @@ impl Pass {
         (i64::from(sums[0].reduce_sum()) << 16) + i64::from(sums[1].reduce_sum())
     }
 
+    /// `[diagonal][plane]`: what the pixels leave with the edges to their left and above.
+    fn left(&self) -> &[[WideWords; 2]] {
+        if self.left.is_empty() { &self.flows } else { &self.left }
+    }
+
     /// Gives the seams to the left and above their messages.
     fn close_seams(&self, cell: &mut Cell) {
         let count = cell.palette.len();
@@ -338,7 +366,7 @@ impl Pass {
         {
             let axis = usize::from(!stub.side.is_upright());
             sent.iter_mut()
-                .zip(&self.flows[stub.diagonal * count..])
+                .zip(&self.left()[stub.diagonal * count..])
                 .for_each(|(sent, flows)| *sent = flows[axis].0[stub.lane]);
         }
     }
@@ -350,17 +378,18 @@ impl Pass {
         labels: usize,
         witness: &mut Witness<'_>,
     ) {
-        let (named, count, mut all) = (&cell.palette.named, cell.palette.len(), vec![0; labels]);
+        let (palette, count, mut all) = (&*cell.palette, cell.palette.len(), vec![0; labels]);
         for ((y, x), spot) in pixels {
             for (axis, side) in [Side::Left, Side::Top].into_iter().enumerate() {
-                let words: Vec<_> =
-                    self.flows[spot.diagonal * count..][..count].iter().map(|it| it[axis].0[spot.lane]).collect();
-                Message { named, words: &words }.expand(&mut all, |word| word);
+                let words = |of: &[[WideWords; 2]]| {
+                    Vec::from_iter(of[spot.diagonal * count..][..count].iter().map(|it| it[axis].0[spot.lane]))
+                };
+                Message { palette, words: &words(self.left()) }.expand(&mut all, |word| word);
                 witness((y, x), side, &all);
                 if let Some(first) =
                     if axis == 0 { x.checked_sub(1).map(|x| (y, x)) } else { y.checked_sub(1).map(|y| (y, x)) }
                 {
-                    all.iter_mut().for_each(|word| *word = -*word);
+                    Message { palette, words: &words(&self.flows) }.expand(&mut all, |word| -word);
                     witness(first, side.opposite(), &all);
                 }
             }
@@ -368,7 +397,7 @@ impl Pass {
                 |stub: &Stub| stub.side.is_first() && (stub.diagonal, stub.lane) == (spot.diagonal, spot.lane);
             for (stub, words) in cell.rim.stubs.iter().zip(cell.rim.sent.chunks_exact(count)).filter(|it| is_here(it.0))
             {
-                Message { named, words }.expand(&mut all, |word| word);
+                Message { palette, words }.expand(&mut all, |word| word);
                 witness((y, x), stub.side, &all);
             }
         }

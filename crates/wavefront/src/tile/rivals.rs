@@ -49,7 +49,9 @@ impl Tile<'_> {
     /// Dithers the rivals' costs in all cells, or rounds them down again.
     pub(crate) fn set_dithered(&mut self, is_dithered: bool) {
         let Tile { model, layout, scale, cells, all, rivals, .. } = self;
-        let names_any = |index: usize| rivals.labels.iter().any(|&label| cells[index].palette.names(label));
+        let names_any = |index: usize| {
+            rivals.labels.iter().any(|&label| cells[index].palette.names(label)) && !cells[index].is_bare()
+        };
         let due: Vec<usize> =
             all.iter().copied().filter(|&it| cells[it].is_dithered != is_dithered && names_any(it)).collect();
         let (step, mut rows) = (if is_dithered { 1 } else { -1 }, [Words::default(); LANES]);
@@ -57,13 +59,15 @@ impl Tile<'_> {
             let slant = layout.slant(group[0] / GROUP_CELLS * GROUP_CELLS);
             let planes = rivals.labels.iter().zip(rivals.fractions.chunks_exact(layout.height * layout.width));
             vectorised!(model.isa, S => for (&label, fractions) in planes {
-                read_rows(fractions, (*layout, slant), 0, |word| word as i16, &mut rows);
+                read_rows::<S, i16>(bytemuck::cast_slice(fractions), (*layout, slant), 0, &mut rows);
                 for &index in group {
                     let cell = &mut cells[index];
                     if !cell.palette.names(label) {
                         continue;
                     }
-                    for (diagonal, fraction) in to_diagonals::<S>(&rows, index).into_iter().enumerate() {
+                    let fractions = to_diagonals::<S>(&rows, index);
+                    for diagonal in 0..DEPTH {
+                        let fraction = fractions[diagonal];
                         let threshold = dither::<S>(index * DEPTH + diagonal).cast_unsigned() >> (16 - scale.shift);
                         let carry = fraction.cast_unsigned().simd_gt(threshold).select(splat::<S>(step), splat(0));
                         let cost = &mut cell.slots[diagonal * cell.palette.len() + cell.palette.plane(label)].cost;

@@ -32,7 +32,7 @@ impl Tile<'_> {
                     lows.clear();
                     lows.extend(sent.iter().zip(beliefs()).map(|(&word, belief)| (word + lowest - belief).max(0)));
                 }
-                take(stub.edge, Message { named: &palette.named, words: if least { &lows } else { sent } });
+                take(stub.edge, Message { palette, words: if least { &lows } else { sent } });
             }
         }
     }

@@ -194,7 +194,7 @@ impl Tile<'_> {
             while let Some(index) = waiting.pop() {
                 if std::mem::take(&mut is_due[index]) {
                     cluster.push(index);
-                    waiting.extend(self.cells[index].beside.into_iter().flatten());
+                    waiting.extend(self.cells[index].neighbours());
                 }
             }
             cluster.sort_unstable();

@@ -12,7 +12,8 @@ use super::Tile;
 use crate::cell::{Cell, Message, Slot, least_of};
 use crate::lanes::{DEPTH, LANES, Narrow, Vector, Words, dither, from_below, load, repeated, scaled, splat};
 use crate::layout::Spot;
-use crate::message::{Front, Note, Notes, stored};
+use crate::message::{Detours, Front, Note, Notes, stored};
+use crate::source::Weights;
 
 /// How shares move, in 2^-15: by a part of the difference between the two min-marginals, and a part of their last move.
 #[derive(Clone, Copy)]
@@ -65,6 +66,9 @@ pub(crate) struct Inbox {
     pub ahead: Vec<Slot>,
     /// The notes that the last forward pass over a cell left.
     handed: Vec<Note<Words, Rims>>,
+    /// Room for palettes that are no metric.
+    pub detours: Detours,
+    pub excesses: Vec<Words>,
 }
 
 /// What crosses a cell's top and bottom in one plane, by diagonal.
@@ -96,7 +100,9 @@ fn least_pair<S: Simd>(one: &[Words; 2], other: [Words; 2]) -> [Words; 2] {
 
 impl Inbox {
     pub fn new(labels: usize) -> Inbox {
-        Inbox { notes: Notes::new(labels), ahead: vec![Slot::default(); labels], handed: vec![Note::default(); labels] }
+        let (ahead, handed) = (vec![Slot::default(); labels], vec![Note::default(); labels]);
+        let (detours, excesses) = (Detours::new(labels), vec![Words::ZERO; labels]);
+        Inbox { notes: Notes::new(labels), ahead, handed, detours, excesses }
     }
 
     /// Those from the right go `AHEAD`, or else into the notes, for a backward pass to start from.
@@ -107,7 +113,7 @@ impl Inbox {
             true => from_the_right::<S, _>(cells, cell, &mut self.ahead, |slot| &mut slot.messages),
             false => from_the_right::<S, _>(cells, cell, notes, |note| &mut note.costs),
         }
-        match cell.beside(Side::Bottom).map(|below| &cells[below].upwards[..]) {
+        match cell.linked(Side::Bottom).map(|below| &cells[below].upwards[..]) {
             Some(flows) => cell.receive(Side::Bottom, notes, |it| &mut it.rims.incoming[0], |it| flows[it], least_of),
             None => notes.iter_mut().for_each(|note| note.rims.incoming[0] = [0; DEPTH]),
         }
@@ -140,11 +146,37 @@ impl Inbox {
             }
         }
     }
+
+    /// Mends the messages from cells that sleep, for a cell whose palette is no metric. Its flows to the left could not be
+    /// told from those messages again, so they are put aside.
+    #[inline(always)]
+    fn mend_messages<S: Simd>(&mut self, cell: &mut Cell, is_awake: [bool; 2]) {
+        let (notes, Cell { palette, slots, weights, upwards, leftwards, .. }) = (&mut self.notes.planes, cell);
+        leftwards.clear();
+        if !is_awake[0] {
+            leftwards.extend(slots[..palette.len()].iter().map(|slot| slot.messages));
+            self.detours.flows().iter_mut().zip(&*leftwards).for_each(|(note, flows)| note.costs = *flows);
+            for (note, sent) in
+                notes.iter_mut().zip(self.detours.mend::<S>(palette, [weights.across[0], weights.above[0]]))
+            {
+                note.costs = [sent.costs[0], from_below(load::<S>(&sent.costs[1]), 0).stored()];
+            }
+        }
+        if !is_awake[1] {
+            let first_row = repeated::<S>(&weights.above.each_ref().map(|weights| weights.0[0])).stored();
+            for (note, flows) in self.detours.flows().iter_mut().zip(&*upwards) {
+                note.costs = [repeated::<S>(flows).stored(); 2];
+            }
+            for (note, sent) in notes.iter_mut().zip(self.detours.mend::<S>(palette, [first_row; 2])) {
+                note.rims.incoming[1].copy_from_slice(&sent.costs[0].0[..DEPTH]);
+            }
+        }
+    }
 }
 
 #[inline(always)]
 fn from_the_right<S: Simd, P>(cells: &[Cell], cell: &Cell, into: &mut [P], place: impl Fn(&mut P) -> &mut [Words; 2]) {
-    match cell.beside(Side::Right).map(|right| &cells[right].slots[..]) {
+    match cell.linked(Side::Right).map(|right| &cells[right].slots[..]) {
         Some(slots) => cell.receive(
             Side::Right,
             into,
@@ -159,17 +191,32 @@ fn from_the_right<S: Simd, P>(cells: &[Cell], cell: &Cell, into: &mut [P], place
 
 #[inline(always)]
 fn awake_beside<'a>(cells: &'a [Cell], cell: &Cell, side: Side) -> Option<&'a Cell> {
-    cell.beside(side).map(|other| &cells[other]).filter(|other| other.is_awake)
+    cell.linked(side).map(|other| &cells[other]).filter(|other| other.is_awake)
 }
 
-/// Brings a cell's slots into the cache, one for each call. Its addresses are only hints.
+/// Brings a cell's slots and weights into the cache, a few for each call. Its addresses are only hints.
 #[derive(Clone, Copy)]
-pub(crate) struct Fetcher(*const Slot);
+pub(crate) struct Fetcher(*const Slot, *const Weights);
 
 impl Fetcher {
+    /// That of the cell which is `next` after the one at work. It asks at once for what tells where the one after that is.
     #[inline(always)]
-    pub fn of(cell: &Cell) -> Fetcher {
-        Fetcher(cell.slots.as_ptr())
+    pub fn of(cells: &[Cell], index: usize, mut next: impl Iterator<Item = usize>) -> Fetcher {
+        let cell = &cells[next.next().filter(|&next| !cells[next].is_bare()).unwrap_or(index)];
+        let later = cells.as_ptr().wrapping_add(next.next().unwrap_or(index)).cast::<Words>();
+        for line in 0..std::mem::offset_of!(Cell, leftwards).div_ceil(size_of::<Words>()) {
+            prefetch(later.wrapping_add(line));
+        }
+        Fetcher(cell.slots.as_ptr(), &*cell.weights)
+    }
+
+    /// A part of the weights, for each of the diagonals.
+    #[inline(always)]
+    pub fn fetch_weights(&self, diagonal: usize) {
+        const LINES: usize = size_of::<Weights>() / size_of::<Words>() / DEPTH;
+        for line in 0..LINES {
+            prefetch(self.1.cast::<Words>().wrapping_add(LINES * diagonal + line));
+        }
     }
 
     #[inline(always)]
@@ -197,8 +244,9 @@ impl Tile<'_> {
         which.iter().for_each(|&index| self.cells[index].is_awake = is_awake);
     }
 
-    /// Sweeps some cells, which are in ascending order, while all others sleep.
+    /// Sweeps some cells, which are in ascending order, while all others and any that are bare sleep.
     pub(crate) fn sweep(&mut self, awake: &[usize], run: u32) {
+        let awake = &self.with_planes(awake);
         self.set_awake(awake, true);
         for left in (0..run).rev() {
             forward(self.model.isa, &mut self.cells, awake, &mut self.inbox, Pace::of(run, 2 * left + 1));
@@ -220,11 +268,13 @@ impl Tile<'_> {
     /// Makes the flows that follow from the shares, unless the slots hold flows.
     pub(crate) fn make_flows(&mut self) {
         if !std::mem::replace(&mut self.has_flows, true) {
-            for cell in &mut self.cells {
+            let all = self.with_planes(&self.all);
+            for &index in &all {
+                let cell = &mut self.cells[index];
                 (cell.is_awake, cell.is_stale, cell.sweeps) = (true, true, cell.sweeps.max(1));
             }
-            backward(self.model.isa, &mut self.cells, &self.all, &mut self.inbox, Pace::STILL);
-            self.cells.iter_mut().for_each(|cell| cell.is_awake = false);
+            backward(self.model.isa, &mut self.cells, &all, &mut self.inbox, Pace::STILL);
+            self.set_awake(&all, false);
         }
     }
 
@@ -232,7 +282,7 @@ impl Tile<'_> {
     /// below them: each one's place in that list, whether it goes to the second pixel, and its words in the job's units.
     pub fn cut(&mut self, pixels: &[(usize, usize)], side: Side, take: &mut dyn FnMut(usize, bool, Message<'_>)) {
         self.make_flows();
-        let (all, axis, mut words) = (self.all.clone(), usize::from(!side.is_upright()), Vec::new());
+        let (all, axis, mut words) = (self.with_planes(&self.all), usize::from(!side.is_upright()), Vec::new());
         self.set_awake(&all, true);
         for is_forward in [true, false] {
             (if is_forward { forward } else { backward })(
@@ -246,30 +296,38 @@ impl Tile<'_> {
                 let Spot { cell, diagonal, lane } = self.layout.spot((y + axis, x + 1 - axis));
                 let (cell, shift) = (&self.cells[cell], self.scale.shift);
                 let weights = if axis == 0 { &cell.weights.across[diagonal] } else { &cell.weights.above[diagonal] };
-                let cap = weights.0[lane] * self.model.weights_max() as i16;
+                let (most, count) = (self.scale.span_of(self.model, weights.0[lane] as u32), cell.palette.len());
+                let message =
+                    |plane: usize| cell.slots.get(diagonal * count + plane).map(|it| it.messages[axis].0[lane]);
                 words.clear();
                 words.extend(
-                    (0..cell.palette.len()).map(|plane| {
-                        i32::from(cell.slot(diagonal, plane).messages[axis].0[lane].clamp(0, cap)) << shift
-                    }),
+                    (0..count).map(|plane| i32::from(message(plane).unwrap_or(0)).clamp(0, most as i32) << shift),
                 );
-                take(i, is_forward, Message { named: &cell.palette.named, words: &words });
+                take(i, is_forward, Message { palette: &cell.palette, words: &words });
             }
         }
         self.set_awake(&all, false);
-        self.cells.iter_mut().for_each(|cell| (cell.is_stale, cell.sweeps) = (true, cell.sweeps + 1));
+        for cell in self.cells.iter_mut().filter(|cell| !cell.is_bare()) {
+            (cell.is_stale, cell.sweeps) = (true, cell.sweeps + 1);
+        }
     }
 }
 
 /// The first half of a sweep over the cells that are awake, which are listed in ascending order.
 fn forward(isa: Isa, cells: &mut [Cell], awake: &[usize], inbox: &mut Inbox, pace: Pace) {
     vectorised!(isa, S => for (i, &index) in awake.iter().enumerate() {
-        let next = Fetcher::of(&cells[*awake.get(i + 1).unwrap_or(&index)]);
+        let next = Fetcher::of(cells, index, awake[i + 1..].iter().copied());
         inbox.fetch_messages::<S>(cells, &cells[index]);
+        if !cells[index].palette.is_metric {
+            let is_awake = [Side::Left, Side::Top].map(|side| awake_beside(cells, &cells[index], side).is_some());
+            S::apart(#[inline(always)] || inbox.mend_messages::<S>(&mut cells[index], is_awake));
+        }
         inbox.fetch_flows::<S, true>(cells, &cells[index]);
-        match &mut cells[index] {
-            cell if cell.palette.is_tree => forward_over::<S, true>(cell, inbox, pace, next),
-            cell => forward_over::<S, false>(cell, inbox, pace, next),
+        match (cells[index].palette.is_tree, pace.bits > 0, &mut cells[index]) {
+            (false, false, cell) => S::apart(#[inline(always)] || forward_over::<S, false, false>(cell, inbox, pace, next)),
+            (false, true, cell) => S::apart(#[inline(always)] || forward_over::<S, false, true>(cell, inbox, pace, next)),
+            (true, false, cell) => S::apart(#[inline(always)] || forward_over::<S, true, false>(cell, inbox, pace, next)),
+            (true, true, cell) => S::apart(#[inline(always)] || forward_over::<S, true, true>(cell, inbox, pace, next)),
         }
     })
 }
@@ -277,19 +335,21 @@ fn forward(isa: Isa, cells: &mut [Cell], awake: &[usize], inbox: &mut Inbox, pac
 /// The second half, which leaves the flows.
 fn backward(isa: Isa, cells: &mut [Cell], awake: &[usize], inbox: &mut Inbox, pace: Pace) {
     vectorised!(isa, S => for (i, &index) in awake.iter().enumerate().rev() {
-        let next = Fetcher::of(&cells[awake[i.saturating_sub(1)]]);
+        let next = Fetcher::of(cells, index, awake[..i].iter().rev().copied());
         inbox.fetch_flows::<S, false>(cells, &cells[index]);
         let is_awake = [Side::Left, Side::Top].map(|side| awake_beside(cells, &cells[index], side).is_some());
-        match &mut cells[index] {
-            cell if cell.palette.is_tree => backward_over::<S, true>(cell, inbox, pace, is_awake, next),
-            cell => backward_over::<S, false>(cell, inbox, pace, is_awake, next),
+        match (cells[index].palette.is_tree, pace.bits > 0, &mut cells[index]) {
+            (false, false, cell) => S::apart(#[inline(always)] || backward_over::<S, false, false>(cell, inbox, pace, is_awake, next)),
+            (false, true, cell) => S::apart(#[inline(always)] || backward_over::<S, false, true>(cell, inbox, pace, is_awake, next)),
+            (true, false, cell) => S::apart(#[inline(always)] || backward_over::<S, true, false>(cell, inbox, pace, is_awake, next)),
+            (true, true, cell) => S::apart(#[inline(always)] || backward_over::<S, true, true>(cell, inbox, pace, is_awake, next)),
         }
     })
 }
 
 /// Moves a slot's shares, and returns the costs that its row and its column send on.
 #[inline(always)]
-fn relax<S: Simd>(
+fn relax<S: Simd, const IS_FINE: bool>(
     slot: &mut Slot,
     behind: [Narrow<S>; 2],
     ahead: [Narrow<S>; 2],
@@ -299,7 +359,7 @@ fn relax<S: Simd>(
     let (row, column) = (share + behind[0], load::<S>(&slot.cost) - share + behind[1]);
     let difference = (column - row).saturating_add(ahead[1] - ahead[0]);
     let speed = scaled(difference, step).saturating_add(scaled(load(&slot.speed), momentum));
-    let moved = speed.saturating_add(rounding) >> bits;
+    let moved = if IS_FINE { speed.saturating_add(rounding) >> bits } else { speed };
     (slot.share, slot.speed) = ((share + moved).stored(), speed.stored());
     [row + moved, column - moved]
 }
@@ -313,12 +373,18 @@ fn with_next<'a>(slots: &'a mut [Slot], ahead: &'a mut [Slot], diagonal: usize) 
 }
 
 #[inline(always)]
-fn forward_over<S: Simd, const IS_TREE: bool>(cell: &mut Cell, inbox: &mut Inbox, pace: Pace, mut next: Fetcher) {
+fn forward_over<S: Simd, const IS_TREE: bool, const IS_FINE: bool>(
+    cell: &mut Cell,
+    inbox: &mut Inbox,
+    pace: Pace,
+    mut next: Fetcher,
+) {
     let ahead = &mut inbox.ahead[..cell.palette.len()];
     let mut front = Front::<Narrow<S>, Rims, IS_TREE>::new(&mut inbox.notes, &cell.palette);
     for diagonal in 0..DEPTH {
         let [slots, later] = with_next(&mut cell.slots, ahead, diagonal);
         let pace = pace.vectors::<S>(diagonal);
+        next.fetch_weights(diagonal);
         front.advance(
             [load(&cell.weights.across[diagonal + 1]), load(&cell.weights.below[diagonal])],
             #[inline(always)]
@@ -327,7 +393,7 @@ fn forward_over<S: Simd, const IS_TREE: bool>(cell: &mut Cell, inbox: &mut Inbox
                 let (behind, flows) = ([across, rims.upper(down, diagonal)], &later[k].messages);
                 let ahead = [load(&flows[0]), rims.lower(load(&flows[1]), diagonal)];
                 (slots[k].messages, rims.outgoing[(diagonal + DEPTH - 1) % DEPTH]) = (stored(behind), down[LANES - 1]);
-                relax(&mut slots[k], behind, ahead, pace)
+                relax::<S, IS_FINE>(&mut slots[k], behind, ahead, pace)
             },
         );
     }
@@ -340,7 +406,7 @@ fn forward_over<S: Simd, const IS_TREE: bool>(cell: &mut Cell, inbox: &mut Inbox
 
 /// `is_awake` tells of the cells to the left and above.
 #[inline(always)]
-fn backward_over<S: Simd, const IS_TREE: bool>(
+fn backward_over<S: Simd, const IS_TREE: bool, const IS_FINE: bool>(
     cell: &mut Cell,
     inbox: &mut Inbox,
     pace: Pace,
@@ -352,6 +418,7 @@ fn backward_over<S: Simd, const IS_TREE: bool>(
     for diagonal in (0..DEPTH).rev() {
         let [slots, later] = with_next(&mut cell.slots, &mut inbox.ahead[..count], diagonal);
         let pace = pace.vectors::<S>(diagonal);
+        next.fetch_weights(diagonal);
         front.advance(
             [load(&cell.weights.across[diagonal]), load(&cell.weights.above[diagonal])],
             #[inline(always)]
@@ -360,7 +427,7 @@ fn backward_over<S: Simd, const IS_TREE: bool>(
                 let behind = [across, rims.lower(down, diagonal)];
                 let ahead = [load(&slots[k].messages[0]), load(&slots[k].messages[1])];
                 (later[k].messages, rims.outgoing[(diagonal + 1) % DEPTH]) = (stored(flows), down[0]);
-                relax(&mut slots[k], behind, ahead, pace)
+                relax::<S, IS_FINE>(&mut slots[k], behind, ahead, pace)
             },
         );
     }
@@ -369,7 +436,11 @@ fn backward_over<S: Simd, const IS_TREE: bool>(
         #[inline(always)]
         |k, rims, flows @ [_, down]| {
             let messages = &mut slots[k].messages;
-            *messages = stored(if is_awake[0] { flows } else { [-load::<S>(&messages[0]), -load::<S>(&messages[1])] });
+            *messages = match cell.leftwards.get(k) {
+                _ if is_awake[0] => stored(flows),
+                Some(flows) => *flows,
+                None => stored([-load::<S>(&messages[0]), -load::<S>(&messages[1])]),
+            };
             messages[1].0[0] = down[0];
             if is_awake[1] {
                 (upwards[k], upwards[k][0]) = (rims.outgoing, down[0]);

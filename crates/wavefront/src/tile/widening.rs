@@ -41,8 +41,11 @@ impl Cell {
 impl Tile<'_> {
     /// Of the cells that are `awake`, each of which may keep a gap of `each`, one whose rest would have won pixels is
     /// widened. The rest can also loosen the bound through a fractional solution, which no regret shows, so if it
-    /// `is_suspicious` a large gap is reason enough. A cell that has a gap also names the labels that touch it.
+    /// `is_suspicious` a large gap is reason enough. A cell that has a gap, or lies beside a split one, also names the labels that
+    /// touch it. Bare cells get their planes.
     pub(crate) fn widen(&mut self, costs: &Costs<'_>, awake: &[usize], each: i64, is_suspicious: bool) {
+        let bare = awake.iter().filter(|&&index| self.cells[index].is_bare());
+        self.screen(costs, bare.map(|&index| (index, self.wish(index))).collect(), true);
         let (mut blanks, mut wishes) = (Vec::new(), Vec::new());
         vectorised!(self.model.isa, S => for &index in awake {
             blanks.extend(self.cells[index].has_rest_within::<S>(BLANK_PART).then_some(index));
@@ -50,7 +53,12 @@ impl Tile<'_> {
         let shores = self.shore_labels(&blanks);
         for &index in awake.iter().filter(|&&index| self.cells[index].palette.has_rest()) {
             let (cell, mut wish, gap) = (&self.cells[index], self.wish(index), self.local_gap(index));
-            if gap > each {
+            for other in cell.neighbours().filter(|_| self.scale.ban.times > 0) {
+                if gap.max(self.local_gap(other)) > each {
+                    self.name_forbidden(&self.cells[other], cell, &mut wish);
+                }
+            }
+            if gap > each || cell.neighbours().any(|other| self.cells[other].palette.is_split) {
                 vectorised!(self.model.isa, S => self.name_touching::<S>(cell, &mut wish));
             }
             if blanks.binary_search(&index).is_ok() {
@@ -73,7 +81,7 @@ impl Tile<'_> {
         }
         let mut counts = [0u32; LABELS_MAX];
         for &index in blanks {
-            for other in self.cells[index].beside.into_iter().flatten().chain([index]) {
+            for other in self.cells[index].neighbours().chain([index]) {
                 self.cells[other].labels[DEPTH / 2].0.iter().for_each(|&code| counts[usize::from(code as Label)] += 1);
             }
         }
@@ -81,6 +89,20 @@ impl Tile<'_> {
         labels.sort_by_key(|&label| Reverse(counts[usize::from(label)]));
         labels.truncate(SHORE_LABELS_MAX);
         labels
+    }
+
+    /// Wishes for the labels that an `other` cell uses, and that may not touch one that this cell names. Its messages must
+    /// keep those away, although they do not touch it.
+    fn name_forbidden(&self, other: &Cell, cell: &Cell, wish: &mut Wish) {
+        let Some(table) = &self.model.table else { return };
+        for (&label, &code) in other.palette.named.iter().zip(&other.palette.codes) {
+            if !cell.palette.names(label)
+                && cell.palette.named.iter().any(|&own| table.penalty(own, label) > table.greatest)
+                && other.labels.iter().any(|labels| labels.0.contains(&code))
+            {
+                wish.name(label);
+            }
+        }
     }
 
     /// Wishes for the labels of the pixels around a cell, where an edge joins them to it.

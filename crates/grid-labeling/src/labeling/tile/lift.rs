@@ -53,7 +53,7 @@ impl<W: Word> Task<'_, W> {
         let messages = seam.other.messages.chunks_exact_mut(units.vectors());
         for (edge, message) in messages.enumerate().filter(|&(edge, _)| is_open[edge]) {
             let Some(crossing) = &advice.rim[seam.side as usize][edge / self.solver.cell] else { continue };
-            let cap = units.penalty.cap(W::of(seam.strengths[edge])).get();
+            let cap = units.penalty.allowed_cap(W::of(seam.strengths[edge])).get();
             let flows = crossing.flows().filter(|&(label, _)| usize::from(label) < units.labels);
             let flows: Vec<_> = flows.map(|(label, flow)| (usize::from(label), sign * flow)).collect();
             let others = (flows.len() < units.labels).then_some(0.0);

@@ -284,6 +284,20 @@ impl<'a> Logits<'a> {
         }
     }
 
+    /// Whether it is plain that each pixel has its best label. See [`Logits::of_labels`].
+    #[inline(always)]
+    pub fn are_best(&self, labels: &[Label], stride: usize) -> bool {
+        #[inline(always)]
+        fn are_top<T: Value>(stack: &Stack<'_, T>, own: &Plane<T>) -> bool {
+            own.iter().zip(stack.top()).fold(true, |all, (own, top)| all & (own == top))
+        }
+        match &self.source {
+            _ if self.added.is_some() => false,
+            Source::Bytes(stack, ..) => are_top(stack, &chosen(stack, self.place, labels, stride)),
+            Source::Floats(stack) => are_top(stack, &chosen(stack, self.place, labels, stride)),
+        }
+    }
+
     /// That of each pixel's label. The rows of labels are those of all the scores, and begin `stride` apart.
     #[inline(always)]
     pub fn of_labels<S: Simd>(&self, labels: &[Label], stride: usize, into: &mut Plane<f32>) {

@@ -44,10 +44,11 @@ pub use costs::{Block, Costs, Limit};
 use costs::{ceiling_of_words, of_floats, of_words, sum_of_floats};
 pub use dense::exact_costs;
 use logits::Logits;
+use sheet::chosen;
 pub use sheet::{
-    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Sheet, Stack, Value, blocks_of, flags_of, holes_of, raise, square,
+    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Sheet, Stack, Value, blocks_of, flags_of, flags_of_byte, holes_of,
+    raise, square,
 };
-use sheet::{chosen, pixels_of};
 pub use terms::Biases;
 use terms::Terms;
 pub use transpose::transpose;
@@ -77,6 +78,8 @@ pub enum Reader {
     Patches,
     /// One who will [drop the preferences](Scores::drop_preferences), which say nothing of how sure a pixel is.
     Confidence,
+    /// One who looks only at the [holes](Scores::holes), so that the edges may have any strengths.
+    Holes,
 }
 
 /// What is known of the edges that leave a rectangle. A raster must otherwise read all the files around it for those.
@@ -201,7 +204,9 @@ impl Planes {
         let scores: Vec<_> = sources.iter().map(|(place, planes)| (*place, &planes.scores)).collect();
         self.scores = Scores::gather(rect, &scores)?;
         self.resize_edges(rect);
-        sources.iter().for_each(|(place, other)| self.copy_edges(rect, [&other.across, &other.along], *place));
+        for (place, other) in if self.reader == Reader::Holes { &[] } else { sources } {
+            self.copy_edges(rect, [&other.across, &other.along], *place);
+        }
         Some(())
     }
 
@@ -260,13 +265,16 @@ impl Planes {
     }
 
     /// The same. It also writes the low 16 bits of what [`Block::write_wide`] gives each pixel for its label, in units.
-    /// They lie as the labels do.
+    /// They lie as the labels do, and must be 0 beforehand.
     pub fn cost_with_low_bits(&self, labels: &[Label], stride: usize, mut low_bits: Option<&mut [u16]>) -> u64 {
         let (Scores { values, score_shift, isa, .. }, bits) = (&self.scores, self.scores.unit_bits());
         let (mut sum, mut top, mut own) = (0u64, [0.0; AREA], [0.0; AREA]);
         vectorised!(*isa, S => match values {
             Values::Bytes(..) | Values::Floats(..) => for place in blocks_of(values.extent().height, values.extent().width) {
                 let logits = Logits::of(&self.scores, place).expect("they are no words");
+                if logits.are_best(labels, stride) {
+                    continue;
+                }
                 let top = logits.top::<S>(&mut top);
                 logits.of_labels::<S>(labels, stride, &mut own);
                 sum = sum.saturating_add(sum_of_floats(top, &own, bits));
@@ -437,21 +445,22 @@ impl Scores {
     pub fn holes(&self) -> Vec<bool> {
         let extent = self.extent();
         let mut holes = vec![false; extent.area()];
-        let mut mark = |place: Rect, pixel: usize| {
-            if pixel / SIDE < place.height && pixel % SIDE < place.width {
-                holes[(place.top as usize + pixel / SIDE) * extent.width + place.left as usize + pixel % SIDE] = true;
+        let mut mark = |place: Rect, flags: Plane<bool>| {
+            for (y, flags) in (place.top as usize..).zip(&flags.as_chunks::<SIDE>().0[..place.height]) {
+                holes[y * extent.width + place.left as usize..][..place.width].copy_from_slice(&flags[..place.width]);
             }
         };
         match &self.values {
             Values::Words(sheet, _) => {
                 for (place, stack) in sheet.stacks() {
-                    let second = stack.plane_of(1).unwrap_or(&[i16::MIN; AREA]);
-                    let is_free = |pixel: usize| stack.held[pixel / SIDE] >> (pixel % SIDE) & 1 == 0;
-                    (0..AREA).filter(|&it| second[it] == i16::MIN && is_free(it)).for_each(|pixel| mark(place, pixel));
+                    let (second, is_held) = (stack.plane_of(1).unwrap_or(&[i16::MIN; AREA]), flags_of(stack.held));
+                    mark(place, std::array::from_fn(|pixel| second[pixel] == i16::MIN && !is_held[pixel]));
                 }
             }
             values => with_sheet!(values, sheet => for (place, stack) in sheet.stacks() {
-                pixels_of(stack.holes).for_each(|pixel| mark(place, pixel));
+                if *stack.holes != NO_PIXELS {
+                    mark(place, flags_of(stack.holes));
+                }
             }),
         }
         holes

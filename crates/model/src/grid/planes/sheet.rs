@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use twox_hash::XxHash3_64;
 
-use crate::grid::{LABELS_MAX, Label, Rect, TOP};
+use crate::grid::{Label, Rect, TOP};
 
 /// The height and width of a block.
 pub const SIDE: usize = 16;
@@ -154,9 +154,23 @@ pub(super) fn mask_of(rect: Rect) -> Mask {
 pub fn flags_of(mask: &Mask) -> Plane<bool> {
     let mut flags = [false; AREA];
     for (flags, row) in flags.as_chunks_mut::<SIDE>().0.iter_mut().zip(mask) {
-        flags.iter_mut().enumerate().for_each(|(x, flag)| *flag = row >> x & 1 == 1);
+        flags.copy_from_slice(row.to_le_bytes().map(flags_of_byte).as_flattened());
     }
     flags
+}
+
+/// Whether each bit is set, from the lowest on.
+#[inline(always)]
+pub fn flags_of_byte(bits: u8) -> [bool; 8] {
+    static FLAGS: [[bool; 8]; 256] = {
+        let (mut flags, mut i) = ([[false; 8]; 256], 0);
+        while i < 8 * 256 {
+            flags[i / 8][i % 8] = (i / 8) >> (i % 8) & 1 == 1;
+            i += 1;
+        }
+        flags
+    };
+    FLAGS[usize::from(bits)]
 }
 
 /// Raises each value to the other plane's, if that is greater.
@@ -173,23 +187,24 @@ fn is_absent<T: Value>(plane: &Plane<T>) -> bool {
 /// The value of each pixel's label. Beyond the block's own pixels it is absent, as their top is.
 #[inline(always)]
 pub(super) fn chosen<T: Value>(stack: &Stack<'_, T>, place: Rect, labels: &[Label], stride: usize) -> Plane<T> {
-    let (mut slots, absent) = ([0u16; LABELS_MAX], [T::ABSENT; AREA]);
-    stack.labels.iter().zip(1..).for_each(|(&label, slot)| slots[usize::from(label)] = slot);
-    let mut own = absent;
-    for y in 0..place.height {
-        let row = &labels[(place.top as usize + y) * stride + place.left as usize..][..place.width];
-        let plane = |label: Label| match usize::from(slots[usize::from(label)]) {
-            0 => &absent[..SIDE],
-            slot => &stack.plane(slot - 1)[y * SIDE..][..SIDE],
-        };
-        let own = &mut own[y * SIDE..][..SIDE];
-        if <&[Label; SIDE]>::try_from(row).is_ok_and(|row| *row == [row[0]; SIDE]) {
-            own.copy_from_slice(plane(row[0]));
-        } else {
-            row.iter().enumerate().for_each(|(x, &label)| own[x] = plane(label)[x]);
+    let (corner, mut own) = (place.top as usize * stride + place.left as usize, [T::ABSENT; AREA]);
+    let labels = square(&labels[corner..], stride, (place.height, place.width));
+    // A block has few labels, which are taken in ascending order.
+    let mut label = labels.iter().fold(Label::MAX, |least, &label| least.min(label));
+    loop {
+        if let Some(plane) = stack.plane_of(label) {
+            for ((own, &value), &other) in own.iter_mut().zip(plane).zip(&labels) {
+                // A choice between the two planes would become one between their addresses, which is not vectorised.
+                let value = if other == label { value } else { T::ABSENT };
+                *own = if value > *own { value } else { *own };
+            }
+        }
+        let step = labels.iter().fold(Label::MAX, |least, other| least.min(other.wrapping_sub(label).wrapping_sub(1)));
+        match label.checked_add(step).and_then(|next| next.checked_add(1)) {
+            Some(next) => label = next,
+            None => return own,
         }
     }
-    own
 }
 
 impl<'a, T: Value> Stack<'a, T> {

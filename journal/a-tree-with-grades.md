@@ -1,6 +1,8 @@
 # A tree with grades
 <!-- Labeling a grid: How a class's own smoothing reached the fast kernel -->
 
+[Whole tables](whole-tables-on-the-fast-kernel.md) have since replaced this design.
+
 **The problem.** A legend that smooths one class more or less than the others [made a table](rules-as-terms.md) that only the kernel with labels in its lanes took. Such a job cost eleven times the plain one.
 
 | Option | Verdict |

@@ -1,7 +1,9 @@
 # Whole tables on the fast kernel
-<!-- Labeling a grid: How forbidden pairs and deep class trees reached the kernel with pixels in its lanes -->
+<!-- Labeling a grid: How deep class trees reached the kernel with pixels in its lanes, and why forbidden pairs are built but switched off -->
 
 **The problem.** `never_beside` made a table that only the kernel with labels in its lanes took. With five classes that cost 27 times the plain job. With 180 it was still at 0.36% after four minutes.
+
+**Where it stands.** Tables that are metrics run on the fast kernel. **Forbidden pairs are built, but switched off** by `TELLS_FORBIDDEN_PAIRS`, for the reasons [at the end](#why-forbidden-pairs-are-off). All figures under a rule are with the switch on.
 
 ## The options
 | Option | Verdict |
@@ -44,6 +46,18 @@ No tile turned to the other kernel, and three maps that we counted had no forbid
 | The other kernel, before | 15 | 596 |
 | Always steered away | 13 | 479 |
 | **Only where labels are trusted** | 15 | 263 |
+
+## Why forbidden pairs are off
+Our fuzzer passed on 96 fresh cases. Somebody else then compared random rules with the program before, and found true bounds but far worse maps (T702).
+
+| Case, in tiles of 32 | Switched on | The other kernel |
+|---|---|---|
+| Five classes, two of which may not touch a third, at a smoothing of 12, for 12 rounds | A gap of 414% | 0.11% |
+| Three classes, one of which may touch neither other, with pins that force contacts | Stalled at 78%, with 107 contacts | Converged in round 4, with 43 |
+
+The cause was not looked for. The leads are that the kernel charges only 2 to 4 caps under a strong smoothing, that a tile with a contact does not turn to the other kernel while its own gap is larger than the loss, and that cells charge a forbidden pair only four edges. The same tester saw 3 of 30 updates of earlier maps under a rule refused as changed input. The two kernels hash their input differently, and only maps without `hashes_terms` are marked as outdated for that. One hash for both kernels would end this.
+
+[A test](patches/rules-on-the-fast-kernel.patch) of 60 classes across seams passes with the switch on.
 
 ## What is left
 - A rule remains a cost, as the manual defines it. Nothing stops a job whose gap is within the tolerance from ending with a contact, and in round 1 two tiles can both leave their hints at one edge.

@@ -87,31 +87,6 @@ def test_the_proof_covers_every_rule_and_the_earlier_map(tmp_path, has_borders):
     assert job.done["status"] == "converged" and (edges_between(job.labels, 0, 2) == 0) == has_borders
 
 
-@pytest.mark.parametrize("kind", ["probabilities", "logits"])
-def test_groups_of_many_classes_are_kept_apart_across_seams_in_a_few_rounds(tmp_path, kind):
-    """The parcels end on the seams, and most classes have a probability of 0 wherever two of them meet."""
-    groups = np.arange(60) // 15
-    values = np.uint8(255 * rasters.softmax(2 * rasters.speckled(1, 128, 128, classes=60, parcel=16)[1]))
-    classes = [{"name": f"c{label}", "group": NAMES[group]} for label, group in enumerate(groups)]
-    classes = [it | {"never_beside": "roof"} if it["group"] == "water" else it for it in classes]
-    Path("legend.json").write_text(json.dumps({"classes": classes}))
-    logits = np.round(256 * np.log(np.maximum(values, 0.25, dtype=np.float32))) / 256
-    scores = rasters.write("scores.tif", logits if kind == "logits" else values, photometric="minisblack")
-    job = jobs.label(scores, "--scores", kind, "--smoothing", 2, "--legend", "legend.json", "--tile", 64, certify=True)
-    assert edges_between(groups[values.argmax(0)], 0, 2) > 100 and edges_between(groups[job.labels], 0, 2) == 0
-    assert job.done["status"] == "converged" and job.done["round"] <= 6
-    if kind == "probabilities":
-        return  # The logarithms of bytes are the engine's own, to their last bit.
-
-    table = 1 - np.eye(60, dtype=int) + (groups != groups[:, None])
-    table[abs(groups - groups[:, None]) * (groups + groups[:, None]) == 4] = 400
-    np.save("scores.npy", logits.transpose(1, 2, 0))
-    np.save("right.npy", np.ones((128, 127)))
-    np.save("down.npy", np.ones((127, 128)))
-    np.save("penalty.npy", table)
-    check.check_job(check.Grid(tmp_path), job.labels, job.events, job.certificate)
-
-
 @pytest.mark.parametrize("apart", [[], ["roof"]])
 def test_the_bound_and_the_score_hold_for_borders_under_a_guide(apart):
     truth, logits = rasters.speckled(6, 60, 64, classes=4, parcel=15)

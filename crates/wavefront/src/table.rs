@@ -8,6 +8,12 @@ use seamline_model::Label;
 /// With a penalty below this part of the greatest, rough weights would have too few bits.
 const LEAST_PART: u32 = 32;
 
+/// Whether forbidden pairs are told from other penalties. That lets this kernel take `never_beside`, at 1.2 to 2 times the
+/// time of a job without it, where the other takes about 30 times. It is off, except in this crate's tests, because small
+/// tiles under a strong smoothing, or with pins that break the rule, then got far worse maps. Turn it on once the cases in
+/// journal/whole-tables-on-the-fast-kernel.md converge.
+const TELLS_FORBIDDEN_PAIRS: bool = cfg!(test);
+
 /// A penalty forbids its pairs if it is so many times any other.
 const FORBIDDING_RATIO: u32 = 16;
 
@@ -22,7 +28,7 @@ pub(crate) const FORBIDDEN: i16 = -1;
 pub fn greatest_allowed(table: &[u32]) -> u32 {
     let (least, most) = (table.iter().copied().min().unwrap_or(0), table.iter().copied().max().unwrap_or(0));
     let next = table.iter().filter(|&&penalty| penalty < most).max().map_or(0, |next| next - least);
-    if next > 0 && (most - least) / next >= FORBIDDING_RATIO { next } else { most - least }
+    if TELLS_FORBIDDEN_PAIRS && next > 0 && (most - least) / next >= FORBIDDING_RATIO { next } else { most - least }
 }
 
 /// A penalty, as a part of the greatest that is allowed.

@@ -1,8 +1,9 @@
-//! Threads that wait for disks and stores, so that the solver's threads need not. They only fetch, and never
-//! decode.
+//! Threads that wait for disks, and for the headers and indexes of files in stores, so that the solver's threads need not.
+//! They never decode.
 //!
 //! A thread ends soon after there is nothing to fetch, so that none outlives a job in a host such as Python.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Condvar;
 use std::time::Duration;
@@ -22,6 +23,8 @@ const IDLE_MAX: Duration = Duration::from_millis(500);
 
 static WANTED: Condvar = Condvar::new();
 static FETCHES: PerProcess<Fetches> = PerProcess::new(Fetches::default);
+
+thread_local!(static IS_FORESEEING: Cell<bool> = const { Cell::new(false) });
 
 #[derive(Default)]
 struct Fetches {
@@ -44,6 +47,24 @@ pub fn soon(fetch: impl FnOnce() + Send + 'static) {
     {
         fetches.threads += 1;
     }
+}
+
+/// Gives hints so early that they are only to be noted. The same ones follow when it is time to fetch.
+pub fn foreseeing(hint: impl FnOnce()) {
+    struct Reset;
+    impl Drop for Reset {
+        fn drop(&mut self) {
+            IS_FORESEEING.set(false);
+        }
+    }
+    IS_FORESEEING.set(true);
+    let _reset = Reset;
+    hint();
+}
+
+/// Whether this thread's hints are [that early](foreseeing).
+pub fn is_foreseeing() -> bool {
+    IS_FORESEEING.get()
 }
 
 fn work() {

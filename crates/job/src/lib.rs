@@ -39,6 +39,7 @@ mod file_survey;
 mod goal;
 mod guarded;
 mod likeness;
+mod lookahead;
 mod masked;
 mod merging;
 mod model;

@@ -2,10 +2,11 @@
 
 use seamline_io::memory::Admitted;
 use seamline_model::report::Digest;
-use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn, curve};
+use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, TileId, Turn, curve};
 use seamline_raster::{Visit, cache};
 use serde_json::{Map, Value};
 
+use crate::lookahead::Lookahead;
 use crate::{About, Task};
 
 /// One process also writes its result. The workspace is free by then, and half of it is counted on for that.
@@ -32,6 +33,7 @@ pub(crate) struct Sourced {
     pub held_bytes: u64,
     /// That of the headers and the lists of files which the model keeps.
     pub admitted: Admitted,
+    pub lookahead: Lookahead,
 }
 
 /// How the solver's numbers differ from those of a grid with fractions.
@@ -118,7 +120,16 @@ impl seamline_model::Wrapper for Sourced {
         &*self.program
     }
 
+    fn expect(&self, tile: TileId, round: Round) {
+        // Only the tiles of a model that is cached are announced far ahead.
+        match self.cache_bytes {
+            0 => self.program.expect(tile, round),
+            _ => self.lookahead.announce(&*self.program, tile, round),
+        }
+    }
+
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let _intent = self.lookahead.begin(&*self.program, turn.tile, turn.round);
         let visit = Visit::begin(self.reading_bytes);
         let step = self.program.advance(turn);
         // A tile keeps a state only if it expects to run again. It may also have told its grid so.

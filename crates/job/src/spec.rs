@@ -306,6 +306,7 @@ impl Spec {
             cache_bytes,
             held_bytes,
             admitted,
+            lookahead: Default::default(),
         });
         Ok(Arc::new(Wrapped(Contained(program))))
     }

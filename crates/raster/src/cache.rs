@@ -130,6 +130,8 @@ struct Cache {
     visits: usize,
     lent: u64,
     in_the_making: u64,
+    /// What the planner holds.
+    fetched: u64,
     /// So much of what is spent has [turned out](regret) to be worth keeping.
     regretted: u64,
 }
@@ -157,6 +159,18 @@ pub fn grant(bytes: u64) {
 pub(crate) fn limit() -> u64 {
     let cache = cache();
     if cache.granted > 0 { cache.granted + cache.lent } else { cache.limit() }
+}
+
+/// Says how many bytes are on their way from files, or wait for their readers. They count as the cache's.
+pub(crate) fn note_fetched(bytes: u64) {
+    cache().fetched = bytes;
+}
+
+/// Pushes out what those bytes leave no room for.
+pub(crate) fn make_room() {
+    let mut cache = cache();
+    let pushed_out = cache.trim(0);
+    spill(cache, pushed_out);
 }
 
 /// Says that so many bytes had to be decoded again for a neighbour, as they are where tiles read far beyond their edges.
@@ -421,6 +435,7 @@ impl Cache {
             visits: 0,
             lent: 0,
             in_the_making: 0,
+            fetched: 0,
             regretted: 0,
         }
     }
@@ -472,7 +487,7 @@ impl Cache {
         loop {
             let all @ [spent, shortcuts, later, copies, waiting, small, _] =
                 self.queues.each_ref().map(|queue| queue.bytes);
-            let is_full = all.iter().sum::<u64>() + self.in_the_making + wanted > limit;
+            let is_full = all.iter().sum::<u64>() + self.in_the_making + self.fetched + wanted > limit;
             let with_room = self.regretted + SPENT_BYTES_MAX * self.visits.max(1) as u64;
             let class = if spent > if is_full { self.regretted.min(waiting) } else { with_room } {
                 Class::Spent

@@ -168,7 +168,7 @@ impl Blob for OpenFile {
     }
 
     fn expect_runs(&self, offset: u64, stride: u64, run: usize, runs: usize) {
-        if self.is_cold.load(Ordering::Relaxed) {
+        if self.is_cold.load(Ordering::Relaxed) && !crate::ahead::is_foreseeing() {
             let runs = runs.min(EXPECTED_BYTES_MAX / run);
             Runs { file: self.file.clone(), offset, stride, run, runs }.request_soon();
         }

@@ -4,13 +4,14 @@
 //! are divided into ranges, which last from round to round, and each *taker* works through its own in order. One that
 //! runs out takes the upper half of the range with the most work left, as in work stealing.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
 use super::run::Run;
-use super::runner::Queue;
+use super::runner::{Queue, Queued};
 use super::takers::Taker;
 use crate::codec::hash64;
 use crate::compute::loan::{Cost, within};
@@ -20,6 +21,11 @@ use crate::job::plan::Shard;
 /// A thread's input is announced so long before its turn, but never more than so many tiles before.
 pub const READ_AHEAD: Duration = Duration::from_millis(800);
 const READ_AHEAD_TILES: usize = 64;
+
+/// A program that caches its input is told of so many tiles, to plan long requests. It fetches only for the first of them.
+const PLANNED_TILES: usize = 2048;
+/// It is told of no more than so many of those at a time, since that holds up a task.
+const PLANNED_AT_ONCE: usize = 512;
 
 /// A new range begins with the input around it, which has to be fetched and decoded once more. That pays for work of this
 /// cost in round 1, where it cuts through tiles that all read, and of that cost later.
@@ -107,15 +113,24 @@ impl Run {
         let rounds = [round, round.saturating_add(1)];
         let stretches = rounds.iter().flat_map(|&round| self.territory(round, taker).map(move |it| (round, it)));
         let tiles = stretches.flat_map(|(round, it)| it.queue.among(it.tiles).map(move |tile| (round, it.shard, tile)));
-        for (round, shard, tile) in tiles.take(16 * READ_AHEAD_TILES * threads) {
-            if count >= READ_AHEAD_TILES * threads || (count > 2 * threads && time > READ_AHEAD * threads as u32) {
-                break;
-            }
+        let mut tiles = tiles.take(16 * READ_AHEAD_TILES * threads + PLANNED_TILES);
+        let is_new = |tile: &Queued| tile.due.reads && tile.announced_to != Some(name);
+        let mut soon = BTreeSet::new();
+        while count < READ_AHEAD_TILES * threads
+            && (count <= 2 * threads || time <= READ_AHEAD * threads as u32)
+            && let Some((round, shard, tile)) = tiles.next()
+        {
             time += self.speed(round).time(tile.due.cost);
             count += usize::from(tile.due.reads);
-            if tile.due.reads && tile.announced_to != Some(name) {
-                new.push((round, shard, tile.due.index));
-            }
+            soon.extend(tile.due.reads.then_some(shard));
+            new.extend(is_new(tile).then_some((round, shard, tile.due.index)));
+        }
+        let planned = if self.header.plan.outline.needs.cache_bytes > 0 { PLANNED_TILES } else { 0 };
+        let later = tiles.filter(|(.., tile)| tile.due.reads).take(planned.saturating_sub(count));
+        let later = later.filter(|(.., tile)| is_new(tile)).take(PLANNED_AT_ONCE);
+        new.extend(later.map(|(round, shard, tile)| (round, shard, tile.due.index)));
+        for shard in soon {
+            self.queue_mut(shard).into_iter().for_each(|queue| queue.is_begun = true);
         }
         let note = |(round, shard, index)| {
             self.queue_mut(shard)?.note_announced(index, name);

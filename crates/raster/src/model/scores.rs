@@ -74,7 +74,8 @@ impl Scores {
     /// Has the blocks of `rect` fetched as far as their cells are not here.
     pub fn expect(&self, rect: Rect) {
         let raster = &self.converter.raster;
-        if raster.block_around(rect.top, rect.left).is_none() {
+        // To find the blocks of a mosaic would open its files.
+        if seamline_io::ahead::is_foreseeing() || raster.block_around(rect.top, rect.left).is_none() {
             return raster.expect(rect);
         }
         for (block, part) in self.blocks(rect) {

@@ -4,15 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use seamline_io::{Blob, Element};
+use seamline_io::{Blob, Element, ahead};
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{Place, ReadAt};
 
 use super::copies::{self, Origins};
-pub(super) use super::prefetch::Packed;
+use super::planner::{self, Stored};
+pub(super) use super::planner::{Chunk, Packed};
 use super::scratch::{BlockStore, ScratchBlock, Writer};
 use super::unread::{Read, Unread};
-use super::{Band, guarded, prefetch};
+use super::{Band, guarded};
 use crate::cache::{self, Class, Room, Value};
 use crate::interleave::interleave;
 use crate::rects;
@@ -126,8 +127,13 @@ pub(super) trait Decoder: Send + Sync + 'static {
     /// See [`Values::leave_unread`](super::Values::leave_unread).
     fn leave_unread(&mut self, _is_wanted: &[bool]) {}
 
-    /// Does the waiting for the block whose pixels are `rect`.
-    fn fetch(&self, rect: Rect) -> Result<Packed, InputError>;
+    /// Where the block lies whose pixels are `rect`. It may have to wait for an index.
+    fn locate(&self, rect: Rect) -> Result<Vec<Chunk>, InputError>;
+
+    /// The block that follows it in the same objects, or the one that precedes it.
+    fn stored_beside(&self, _rect: Rect, _is_forward: bool) -> Option<Rect> {
+        None
+    }
 
     /// The stored value of all pixels of these blocks, if the raster leaves them out.
     fn left_out(&self, _rect: Rect) -> Result<Option<&[u8]>, InputError> {
@@ -185,6 +191,23 @@ impl Layout {
         (whole_blocks(self.block.0), whole_blocks(self.block.1))
     }
 
+    /// A block's place among all, row by row.
+    pub fn number(self, block: Rect) -> u64 {
+        let (height, width) = (self.block.0 as u64, self.block.1 as u64);
+        block.top / height * (self.extent.width as u64).div_ceil(width) + block.left / width
+    }
+
+    /// The block in this row and column of blocks, if there is one.
+    pub fn block_at(self, row: u64, column: u64) -> Option<Rect> {
+        let (height, width) = self.block;
+        Rect { top: row * height as u64, left: column * width as u64, height, width }.intersection(self.extent)
+    }
+
+    /// The blocks that touch `rect`, row by row.
+    fn blocks(self, rect: Rect) -> impl Iterator<Item = Rect> {
+        rects::cells(rect, self.block.0, self.block.1).filter_map(move |block| block.intersection(self.extent))
+    }
+
     /// Refuses blocks of a size that cannot be read.
     pub fn check(self, place: &Place) -> Result<Layout, InputError> {
         if (1..=BLOCK_BYTES_MAX).contains(&self.block_bytes()) {
@@ -197,38 +220,70 @@ impl Layout {
     }
 }
 
-impl<D: Decoder> Blocks<D> {
-    fn decode(&self, block: Rect) -> Result<Decoded, InputError> {
-        guarded(&self.place, || self.decoder.decode(block, self.packed(block)?))
+impl<D: Decoder> Stored for Blocks<D> {
+    fn key(&self, block: Rect) -> planner::Key {
+        self.block_store.packed_key(block)
+    }
+
+    fn in_raster(&self, block: Rect) -> Option<Rect> {
+        self.block_store.in_raster(block)
+    }
+
+    fn layers(&self) -> u64 {
+        self.block_store.layers()
     }
 
     fn is_near(&self) -> bool {
         matches!(self.place, Place::Path(_))
     }
 
+    fn locate(&self, block: Rect) -> Result<Vec<Chunk>, InputError> {
+        guarded(&self.place, || self.decoder.locate(block))
+    }
+
+    fn stored_beside(&self, block: Rect, is_forward: bool) -> Option<Rect> {
+        self.decoder.stored_beside(block, is_forward)
+    }
+
+    fn is_missing(&self, block: Rect) -> bool {
+        let store = &self.block_store;
+        let is_here = store.key(block).is_there_or_coming()
+            || store.copy_key(block).is_coming()
+            || match self.is_cached() {
+                true => copies::exists(store, block),
+                false => store.has_block(self.decoder.layout().number(block)),
+            };
+        !is_here
+    }
+}
+
+impl<D: Decoder> Blocks<D> {
+    fn decode(&self, block: Rect) -> Result<Decoded, InputError> {
+        guarded(&self.place, || self.decoder.decode(block, self.packed(block)?))
+    }
+
     fn packed(&self, block: Rect) -> Result<Packed, InputError> {
         let store = &self.block_store;
         let _coming = store.copy_key(block).promise();
-        let here = prefetch::take(store.packed_key(block)).or_else(|| copies::find(store, block));
-        let packed = here.map_or_else(|| self.decoder.fetch(block), Ok)?;
+        let here = planner::take(store.packed_key(block)).or_else(|| copies::find(store, block));
+        let packed = here.map_or_else(|| planner::fetch(self, block), Ok)?;
         if !self.is_near() && self.is_cached() {
             copies::hold(store, block, &packed);
         }
         Ok(packed)
     }
 
-    /// Has another thread fetch a block, unless what is wanted of it is here already or on its way.
-    fn fetch_ahead(&self, block: Rect, wanted: Rect) {
-        let store = &self.block_store;
-        let is_in_frame = block.intersection(wanted).and_then(|part| line_with(block, part)).is_some();
-        let is_decoded = (is_in_frame && store.frame_key(block).is_there()) || store.key(block).is_there_or_coming();
-        if !is_decoded && !copies::exists(store, block) {
-            let (decoder, place) = (self.decoder.clone(), self.place.clone());
-            // Its reader may begin on it between this look and the hint.
-            let copy = store.copy_key(block);
-            let fetch =
-                move || if copy.is_there_or_coming() { None } else { guarded(&place, || decoder.fetch(block)).ok() };
-            prefetch::announce(store.packed_key(block), self.decoder.usual_packed_bytes(), self.is_near(), fetch);
+    /// Tells the planner that the blocks of `rect` are due, unless what is wanted of them is here already or on its way.
+    fn announce(&self, rect: Rect) {
+        let is_in_frame = |block: Rect| {
+            block.intersection(rect).and_then(|part| line_with(block, part)).is_some()
+                && self.block_store.frame_key(block).is_there()
+        };
+        let due = Vec::from_iter(self.decoder.layout().blocks(rect).filter(|&it| !is_in_frame(it) && self.is_missing(it)));
+        if !due.is_empty() {
+            let block_store = self.block_store.detached();
+            let file = Blocks { place: self.place.clone(), block_store, decoder: self.decoder.clone() };
+            planner::announce(Arc::new(file), &due, self.decoder.usual_packed_bytes());
         }
     }
 
@@ -251,10 +306,10 @@ impl<D: Decoder> Blocks<D> {
 
     /// Has the disk or the store begin on these pixels.
     pub fn expect(&self, rect: Rect) {
-        if self.is_cached() {
-            let Layout { extent, block: (height, width), .. } = self.decoder.layout();
-            let blocks = rects::cells(rect, height, width).filter_map(|block| block.intersection(extent));
-            return blocks.for_each(|block| self.fetch_ahead(block, rect));
+        if ahead::is_foreseeing() {
+            return if !self.is_near() { self.block_store.foresee(rect) };
+        } else if self.is_cached() || !self.is_near() {
+            return self.announce(rect);
         }
         let (layout, Some((file, _))) = (self.decoder.layout(), self.decoder.in_place(rect.top, rect.left)) else {
             return;
@@ -350,9 +405,8 @@ impl<D: Decoder> Blocks<D> {
 
     /// Gives `take` each band of `rect`.
     pub fn each_band(&self, rect: Rect, take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
-        let Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
-        let blocks = rects::cells(rect, height, width).filter_map(|block| block.intersection(extent));
-        let (blocks, size) = (blocks.collect::<Vec<_>>(), element.size());
+        let layout @ Layout { bands, element, .. } = self.decoder.layout();
+        let (blocks, size) = (Vec::from_iter(layout.blocks(rect)), element.size());
         if blocks == [rect]
             && IS_READING_ONCE.get()
             && self.decoder.can_stream()
@@ -409,12 +463,10 @@ impl<D: Decoder> Blocks<D> {
 
     /// Fills `into` with the values of `rect` as they are stored, in the order `[height][width][bands]`.
     pub fn read_stored(&self, rect: Rect, into: &mut [u8]) -> Result<(), InputError> {
-        let layout @ Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
+        let layout @ Layout { bands, element, .. } = self.decoder.layout();
         let (pixel_bytes, size) = (layout.pixel_bytes(), element.size());
         let file = self.decoder.in_place(rect.top, rect.left).map(|(file, _)| file);
-        for block in rects::cells(rect, height, width) {
-            let number = block.top / height as u64 * extent.width.div_ceil(width) as u64 + block.left / width as u64;
-            let block = block.intersection(extent).expect("the rectangle lies inside the raster");
+        for block in layout.blocks(rect) {
             let part = block.intersection(rect).expect("the block touches the rectangle");
             let start = |y: u64| rects::index(rect, y, part.left) * pixel_bytes;
             let mut read_rows = |read_row: ReadAt| {
@@ -434,9 +486,13 @@ impl<D: Decoder> Blocks<D> {
                 let start = |y: u64| (rects::index(block, y, part.left) * pixel_bytes) as u64;
                 let read = |kept: &ScratchBlock| read_rows(&|y, into| kept.read_at(start(y), into));
                 if self.block_store.read_block(
-                    number,
+                    layout.number(block),
                     block.area() * pixel_bytes,
-                    |kept| self.keep(block, kept),
+                    |kept| {
+                        // A reader that has given no hint would fetch its strips one at a time.
+                        self.expect(rect);
+                        self.keep(block, kept)
+                    },
                     read,
                 )? {
                     continue;

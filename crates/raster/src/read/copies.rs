@@ -12,7 +12,7 @@ use bytes::Bytes;
 use seamline_model::Rect;
 
 use super::BlockStore;
-use super::prefetch::Packed;
+use super::planner::Packed;
 use crate::cache::{Class, Key, Value};
 
 thread_local!(static USED: RefCell<Option<Origins>> = const { RefCell::new(None) });

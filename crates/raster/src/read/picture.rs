@@ -9,7 +9,7 @@ use seamline_io::Element;
 use seamline_model::{InputError, Rect};
 use seamline_store::{Object, Place};
 
-use super::blocks::{Decoded, Decoder, Layout, Packed};
+use super::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
 use super::scratch::BlockStore;
 use super::sidecars::Metadata;
 use super::{Source, Version, file};
@@ -144,8 +144,8 @@ impl Decoder for Picture {
         self.object.size()
     }
 
-    fn fetch(&self, _: Rect) -> Result<Packed, InputError> {
-        Ok(vec![Some(self.object.read(0..self.object.size())?)])
+    fn locate(&self, _: Rect) -> Result<Vec<Chunk>, InputError> {
+        Ok(vec![Chunk::Part(self.object.clone(), 0..self.object.size())])
     }
 
     fn decode(&self, rect: Rect, mut packed: Packed) -> Result<Decoded, InputError> {

@@ -25,7 +25,7 @@ use seamline_io::{Size, spare_disk};
 use seamline_model::{InputError, Rect};
 use twox_hash::XxHash3_64;
 
-use super::prefetch::{self, Packed};
+use super::planner::{self, Packed};
 use crate::cache::{self, Owner};
 
 /// The most that is kept unless `SEAMLINE_SCRATCH` gives a size.
@@ -55,9 +55,23 @@ type Slot = Arc<OnceLock<Result<Option<ScratchBlock>, InputError>>>;
 #[derive(Clone)]
 pub(crate) struct BlockStore {
     scratch: Arc<Mutex<Scratch>>,
-    raster: Arc<Number>,
+    raster: u64,
+    /// The planner's own copies have none, or they would keep the raster open.
+    _open: Option<Arc<Number>>,
     owner: Arc<Owner>,
     part: u64,
+    /// `None` if the file is the whole raster.
+    placement: Option<Placement>,
+}
+
+/// Where a file lies in a mosaic.
+#[derive(Clone, Copy)]
+pub(super) struct Placement {
+    /// The pixels of the file that are shown, and where their corner is in the mosaic.
+    pub window: Rect,
+    pub corner: [u64; 2],
+    /// The files that are stacked there.
+    pub layers: u64,
 }
 
 /// That of an opened raster, whose fetched blocks go when it does.
@@ -65,7 +79,7 @@ struct Number(u64);
 
 impl Drop for Number {
     fn drop(&mut self) {
-        prefetch::forget(self.0);
+        planner::forget(self.0);
     }
 }
 
@@ -118,17 +132,40 @@ impl BlockStore {
         let mut shared = SHARED.lock().unwrap();
         let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
         *shared = Arc::downgrade(&scratch);
-        BlockStore {
-            scratch,
-            raster: Number(RASTERS.fetch_add(1, Ordering::Relaxed)).into(),
-            owner: Owner::new().into(),
-            part: 0,
-        }
+        let raster = RASTERS.fetch_add(1, Ordering::Relaxed);
+        let _open = Some(Number(raster).into());
+        BlockStore { scratch, raster, _open, owner: Owner::new().into(), part: 0, placement: None }
     }
 
     /// That of one file of a mosaic.
     pub fn file(&self, index: usize) -> BlockStore {
         BlockStore { part: 2 * index as u64, ..self.clone() }
+    }
+
+    /// The same for a file that is to be read ahead.
+    pub(super) fn placed(self, placement: Placement) -> BlockStore {
+        BlockStore { placement: Some(placement), ..self }
+    }
+
+    /// A copy that does not keep the raster open.
+    pub(super) fn detached(&self) -> BlockStore {
+        BlockStore { _open: None, ..self.clone() }
+    }
+
+    /// The pixels of the raster that show some of this file's.
+    pub(super) fn in_raster(&self, rect: Rect) -> Option<Rect> {
+        let Some(Placement { window, corner: [top, left], .. }) = self.placement else { return Some(rect) };
+        let shown = window.intersection(rect)?;
+        Some(Rect { top: top + shown.top - window.top, left: left + shown.left - window.left, ..shown })
+    }
+
+    pub(super) fn layers(&self) -> u64 {
+        self.placement.map_or(1, |placement| placement.layers)
+    }
+
+    /// Adds some pixels of the raster to the intent that this thread is making.
+    pub(super) fn foresee(&self, rect: Rect) {
+        planner::foresee(self.raster, rect);
     }
 
     /// That of this file's mask.
@@ -156,8 +193,8 @@ impl BlockStore {
     }
 
     /// The name of the same block while it is fetched ahead.
-    pub(super) fn packed_key(&self, block: Rect) -> prefetch::Key {
-        (self.raster.0, self.part, [block.top, block.left])
+    pub(super) fn packed_key(&self, block: Rect) -> planner::Key {
+        (self.raster, self.part, [block.top, block.left])
     }
 
     /// Keeps a rectangle's bytes, unless the scratch space is too small to hold many such, or cannot be written.
@@ -205,7 +242,7 @@ impl BlockStore {
     }
 
     fn spilled_copy_key(&self, block: Rect) -> Key {
-        (self.raster.0, !self.part, block.top << 32 | block.left)
+        (self.raster, !self.part, block.top << 32 | block.left)
     }
 
     fn find(&self, key: Key) -> Option<ScratchBlock> {
@@ -220,7 +257,12 @@ impl BlockStore {
     }
 
     fn spill_key(&self, Rect { top, left, height, width }: Rect) -> Key {
-        (self.raster.0, top << 32 | left, (height as u64) << 32 | width as u64)
+        (self.raster, top << 32 | left, (height as u64) << 32 | width as u64)
+    }
+
+    /// Whether that block is here, or is being decoded.
+    pub(super) fn has_block(&self, block: u64) -> bool {
+        self.scratch.lock().unwrap().slots.contains_key(&(self.raster, self.part, block))
     }
 
     /// Has `read` read a block of so many bytes, which `decode` writes if it is missing or damaged. Other threads that
@@ -233,7 +275,7 @@ impl BlockStore {
         mut read: impl FnMut(&ScratchBlock) -> Result<(), InputError>,
     ) -> Result<bool, InputError> {
         const ATTEMPTS: usize = 2;
-        let key = (self.raster.0, self.part, block);
+        let key = (self.raster, self.part, block);
         for _ in 0..ATTEMPTS {
             match keep(&self.scratch, key, bytes, &mut decode)? {
                 Some(kept) if read(&kept).is_ok() => return Ok(true),

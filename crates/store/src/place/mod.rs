@@ -1,11 +1,13 @@
 //! A path or a URL. Every byte of a raster passes here, and so through [`seamline_io::access`].
 
 mod bucket;
+mod coming;
 mod listing;
 mod lookups;
 mod object;
 mod once;
 mod remote;
+mod site;
 mod stamp;
 mod state;
 mod store;
@@ -27,10 +29,12 @@ use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub use bucket::{Bucket, Cloud, Tagged, Upload};
+pub use coming::{Coming, GAP_BYTES_MAX, REQUEST_BYTES_MAX, spans};
 pub use lookups::Lookups;
 pub use object::{Object, ReadAt};
 pub use once::WriteOnceFolder;
 use remote::{Remote, Whole};
+pub use site::usual_delay;
 pub use stamp::{ListedFile, Stamp};
 pub use state::StateFolder;
 pub use store::Held;
@@ -265,21 +269,27 @@ impl Place {
 
     /// Whole files, each if it has no more than so many bytes. Those at URLs are fetched side by side.
     pub fn get_each(files: Vec<(Place, u64)>) -> Vec<Result<Option<Fetched>, InputError>> {
-        let start = |(place, bytes_max): &(Place, u64)| match place {
-            Place::Path(_) => None,
-            Place::Url(url) => Some(Remote::to_read(url).and_then(|remote| remote.start_to_get(*bytes_max))),
+        let start = |(place, bytes_max): &(Place, u64)| place.start_getting(*bytes_max, drop);
+        Vec::from_iter(files.iter().map(start)).into_iter().map(Coming::wait).collect()
+    }
+
+    /// Begins to fetch the whole file, if it has no more than so many bytes. One on this machine is read at once.
+    /// `on_arrival` is told its length, unless it is missing.
+    pub fn start_getting(
+        &self,
+        bytes_max: u64,
+        on_arrival: impl FnOnce(u64) + Send + 'static,
+    ) -> Coming<Option<Fetched>> {
+        if let Place::Url(url) = self {
+            let started = Remote::to_read(url).and_then(|it| it.start_getting(self.clone(), bytes_max, on_arrival));
+            return started.unwrap_or_else(|why| Coming::here(Err(self.unreadable(why))));
+        }
+        let read = |file: Object| {
+            let bytes = (file.size() <= bytes_max).then(|| file.read(0..file.size())).transpose()?;
+            on_arrival(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64));
+            Ok(Fetched { stamp: file.listed_stamp(), bytes })
         };
-        let requests: Vec<_> = files.iter().map(start).collect();
-        let finish =
-            |((place, bytes_max), request): ((Place, u64), Option<io::Result<remote::Pending<_>>>)| match request {
-                Some(request) => request.and_then(remote::Pending::wait).map_err(|why| place.unreadable(why)),
-                None => {
-                    let Some(file) = place.open()? else { return Ok(None) };
-                    let bytes = (file.size() <= bytes_max).then(|| file.read(0..file.size())).transpose()?;
-                    Ok(Some(Fetched { stamp: file.listed_stamp(), bytes }))
-                }
-            };
-        files.into_iter().zip(requests).map(finish).collect()
+        Coming::here(self.open().and_then(|file| file.map(read).transpose()))
     }
 
     /// The names of the folders in this one. A web server does not tell.

@@ -14,7 +14,7 @@ use seamline_model::InputError;
 use super::remote::Remote;
 use super::stamp::{Stamp, modified};
 use super::versionless::{check_size, is_versionless, outwait_date, with_version};
-use super::{Moment, Place, moment};
+use super::{Coming, Moment, Place, moment};
 
 /// So much of a far file is fetched when it is opened: all the headers of most COGs.
 const HEAD_BYTES: u64 = 64 << 10;
@@ -127,8 +127,8 @@ impl Object {
 
     /// Reads several ranges, with few requests, side by side.
     pub fn read_all(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, InputError> {
-        if ranges.iter().any(|range| range.start > range.end || range.end > self.size()) {
-            return Err(self.place.invalid("it points beyond its own end; it was cut short, so copy it again"));
+        if !ranges.iter().all(|range| self.has(range)) {
+            return Err(self.cut_short());
         }
         let each = |read_at: ReadAt| {
             let read = |range: &Range<u64>| {
@@ -145,39 +145,33 @@ impl Object {
             Body::Downloaded { copy, .. } => {
                 each(&|offset, into| copy.read_exact_at(into, offset).map_err(|why| self.place.unreadable(why)))
             }
-            Body::Remote { remote, meta, head } => {
-                let spans = spans(ranges.iter().filter(|range| range.end > head.len() as u64 && !range.is_empty()));
-                let parts = remote.get_ranges(spans.clone()).map_err(|why| self.place.unreadable(why))?;
-                let is_same = |((bytes, now), span): (&(Bytes, ObjectMeta), &Range<u64>)| {
-                    Stamp::of_remote(now) == Stamp::of_remote(meta) && bytes.len() as u64 == span.end - span.start
-                };
-                if !parts.iter().zip(&spans).all(is_same) {
-                    return Err(self.place.changed());
-                }
-                let cut = |range: &Range<u64>| match spans.partition_point(|span| span.end < range.end) {
-                    _ if range.is_empty() => Bytes::new(),
-                    _ if range.end <= head.len() as u64 => head.slice(range.start as usize..range.end as usize),
-                    i => {
-                        parts[i].0.slice((range.start - spans[i].start) as usize..(range.end - spans[i].start) as usize)
-                    }
-                };
-                Ok(ranges.iter().map(cut).collect())
-            }
+            Body::Remote { .. } => self.start_reading(ranges).into_iter().map(Coming::wait).collect(),
         }
     }
-}
 
-/// Joins ranges that lie so close that the bytes between them cost less than another request.
-fn spans<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> Vec<Range<u64>> {
-    const GAP_MAX: u64 = 32 << 10;
-    let mut spans: Vec<_> = ranges.cloned().collect();
-    spans.sort_by_key(|span| span.start);
-    spans.dedup_by(|next, span| {
-        let is_close = next.start <= span.end + GAP_MAX;
-        if is_close {
-            span.end = span.end.max(next.end);
-        }
-        is_close
-    });
-    spans
+    /// Begins the same. A file on this machine is read at once.
+    pub fn start_reading(&self, ranges: &[Range<u64>]) -> Vec<Coming<Bytes>> {
+        let Body::Remote { remote, meta, head } = &self.body else {
+            return match self.read_all(ranges) {
+                Ok(parts) => parts.into_iter().map(|part| Coming::here(Ok(part))).collect(),
+                Err(error) => ranges.iter().map(|_| Coming::here(Err(error.clone()))).collect(),
+            };
+        };
+        let at_hand = |range: &Range<u64>| match range {
+            _ if !self.has(range) => Some(Err(self.cut_short())),
+            _ if range.is_empty() => Some(Ok(Bytes::new())),
+            _ => (range.end <= head.len() as u64).then(|| Ok(head.slice(range.start as usize..range.end as usize))),
+        };
+        let far = Vec::from_iter(ranges.iter().filter(|range| at_hand(range).is_none()).cloned());
+        let mut far = remote.start_reading(&self.place, Stamp::of_remote(meta), &far).into_iter();
+        ranges.iter().filter_map(|range| at_hand(range).map(Coming::here).or_else(|| far.next())).collect()
+    }
+
+    fn has(&self, range: &Range<u64>) -> bool {
+        range.start <= range.end && range.end <= self.size()
+    }
+
+    fn cut_short(&self) -> InputError {
+        self.place.invalid("it points beyond its own end; it was cut short, so copy it again")
+    }
 }

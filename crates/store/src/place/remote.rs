@@ -1,6 +1,5 @@
 //! Requests to a store, as plain blocking calls. `object_store` signs them, and retries them on time-outs and throttling.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::future::ready;
 use std::io::{self, ErrorKind, Write};
@@ -15,10 +14,11 @@ use seamline_io::PerProcess;
 use seamline_io::access;
 use seamline_io::pulse::Pulse;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::AbortHandle;
 
+use super::site::Site;
 use super::store::{Use, connect, root_cause};
-use super::turns::Turns;
-use super::{Fetched, ListedFile, Stamp};
+use super::{ListedFile, Stamp};
 use crate::transport::{BadRequest, NoRoom, RangeRefused};
 use crate::wire::{PULSE, cause_of_type};
 
@@ -27,9 +27,6 @@ const REQUESTS_MAX: usize = 64;
 
 /// The same for a web server, which may be a small one.
 const WEB_REQUESTS_MAX: usize = 8;
-
-/// The whole files that a process fetches from one store at a time.
-const GETS_MAX: usize = 512;
 
 /// The most threads that parse answers and decrypt them.
 const THREADS_MAX: usize = 8;
@@ -114,33 +111,19 @@ impl Remote {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        seamline_io::pulse::beat();
-        let ((sender, receiver), requests) = (mpsc::channel(), PULSE.scope(Pulse::current(), requests(self.clone())));
-        runtime()?.spawn(async move { sender.send(requests.await).is_ok() });
+        let ((sender, receiver), requests) = (mpsc::channel(), requests(self.clone()));
+        self.spawn(async move { drop(sender.send(requests.await)) })?;
         Ok(Pending(receiver))
     }
 
-    fn requests_max(&self) -> usize {
-        if self.is_web_server() { WEB_REQUESTS_MAX } else { REQUESTS_MAX }
+    /// Starts a task whose requests beat the pulse of this thread's work.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> io::Result<AbortHandle> {
+        seamline_io::pulse::beat();
+        Ok(runtime()?.spawn(PULSE.scope(Pulse::current(), task)).abort_handle())
     }
 
-    /// See [`Place::get_each`](super::Place::get_each).
-    pub fn start_to_get(&self, bytes_max: u64) -> io::Result<Pending<Option<Fetched>>> {
-        // By site, so that one which hangs holds up no other.
-        static TURNS: PerProcess<BTreeMap<String, Arc<Turns>>> = PerProcess::new(BTreeMap::new);
-        let new = || Turns::new(if self.is_web_server() { 4 * WEB_REQUESTS_MAX } else { GETS_MAX }).into();
-        let turns = TURNS.lock().unwrap().entry(self.site.clone()).or_insert_with(new).clone();
-        let line = turns.line_of(&Pulse::current());
-        self.start(|it| async move {
-            let _turn = turns.take(&line).await;
-            let answer = match it.store.get(&it.key).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                answer => answer?,
-            };
-            let stamp = Stamp::of_listed_object(&answer.meta);
-            let bytes = if answer.meta.size <= bytes_max { Some(answer.bytes().await?) } else { None };
-            Ok(Some(Fetched { stamp, bytes }))
-        })
+    pub fn requests_max(&self) -> usize {
+        if self.is_web_server() { WEB_REQUESTS_MAX } else { REQUESTS_MAX }
     }
 
     /// The whole file, if `admit` accepts its size.
@@ -159,7 +142,8 @@ impl Remote {
     /// Each range, and the version of the file that it came from.
     pub fn get_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<(Bytes, ObjectMeta)>> {
         let get = |it: Remote, range: Range<u64>| async move {
-            let answer = it.store.get_opts(&it.key, GetOptions::new().with_range(Some(range))).await?;
+            let options = || GetOptions::new().with_range(Some(range.clone()));
+            let answer = Site::of(&it).hedged(|| it.store.get_opts(&it.key, options())).await?;
             let meta = answer.meta.clone();
             Ok((answer.bytes().await?, meta))
         };

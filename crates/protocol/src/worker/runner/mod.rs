@@ -32,7 +32,7 @@ use seamline_model::{Program, Round};
 pub use self::advancing::LOAN_BYTES_MAX;
 pub use self::eviction::Residence;
 use self::log::Drafting;
-pub use self::queue::Queue;
+pub use self::queue::{Queue, Queued};
 use super::seams::{Crossing, Direction, Seams};
 use super::tiles::SpillableTiles;
 use super::timesheet::Timesheet;

@@ -21,7 +21,7 @@ pub struct Queue {
     /// In the order of their numbers, in which neighbours follow each other.
     waiting: VecDeque<Queued>,
     cost: Cost,
-    /// Whether any tile has been announced or given out.
+    /// Whether any tile has been given out, or is so near its turn that its input is being fetched.
     pub is_begun: bool,
     /// Those being asked: by a helper, or here.
     out: BTreeMap<Index, (Queued, Option<Address>)>,
@@ -65,7 +65,6 @@ impl Queue {
     }
 
     pub fn note_announced(&mut self, index: Index, to: u64) {
-        self.is_begun = true;
         self.waiting.range_mut(self.places(index..index + 1)).for_each(|it| it.announced_to = Some(to));
     }
 

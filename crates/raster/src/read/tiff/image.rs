@@ -1,7 +1,7 @@
 //! One image of a TIFF file, a block at a time. A block is a tile or a few strips, with all their bands.
 //!
-//! The library can read any window, but one request at a time and with several copies. So for the lossless compressions
-//! we fetch a block's chunks together, and call its decompressors ourselves. JPEG, WebP, LERC and packed bits go its way.
+//! The library can read any window, but with several copies. So for the lossless compressions we call the decompressors
+//! ourselves. JPEG, WebP, LERC and packed bits go its way, from the chunks that the planner has fetched.
 
 use std::io::{Cursor, Read};
 use std::ops::Range;
@@ -13,8 +13,8 @@ use seamline_store::Object;
 use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
 use tiff_reader::{ByteOrder, TiffFile, filters};
 
-use super::{explain, predictor};
-use crate::read::blocks::{Decoded, Decoder, Layout, Packed};
+use super::{Tiff, explain, predictor};
+use crate::read::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
 use crate::read::pool::with_pool;
 use crate::read::stamps::{self, Stamped};
 use crate::rects;
@@ -31,7 +31,7 @@ const CHUNK_LIST_BYTES: u64 = 96;
 pub(in crate::read) struct TiffImage {
     layout: Layout,
     pub object: Arc<Object>,
-    file: Arc<TiffFile>,
+    file: Arc<Tiff>,
     index: usize,
     stored: RasterLayout,
     /// `None` for LZMA.
@@ -53,7 +53,7 @@ impl TiffImage {
     /// What a sparse file leaves out is `nodata`, or else 0.
     pub fn new(
         object: &Arc<Object>,
-        file: &Arc<TiffFile>,
+        file: &Arc<Tiff>,
         index: usize,
         nodata: Option<f64>,
     ) -> Result<TiffImage, InputError> {
@@ -197,6 +197,11 @@ impl TiffImage {
         (0..self.planes).flat_map(move |plane| (rect.top..rect.bottom()).step_by(self.chunk.0).map(move |y| (plane, y)))
     }
 
+    /// Where those chunks are in the file.
+    fn ranges(&self, rect: Rect) -> impl Iterator<Item = Range<u64>> {
+        self.chunks_in(rect).map(move |(plane, y)| self.chunk_at(plane, y, rect.left))
+    }
+
     fn decode_plain(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
         let (bands, stride) = (self.layout.bands, self.chunk.1);
         let mut values =
@@ -208,7 +213,8 @@ impl TiffImage {
         Ok(Decoded { values, steps })
     }
 
-    fn decode_by_library(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+    fn decode_by_library(&self, rect: Rect, packed: Packed) -> Result<Vec<u8>, InputError> {
+        let _lent = self.file.source.lend(self.ranges(rect).map(|range| range.start).zip(packed.into_iter().flatten()));
         let read =
             if self.is_luma_and_chroma() { TiffFile::read_decoded_window_bytes } else { TiffFile::read_window_bytes };
         let values =
@@ -259,10 +265,14 @@ impl Decoder for TiffImage {
         }
     }
 
-    fn fetch(&self, rect: Rect) -> Result<Packed, InputError> {
-        let ranges: Vec<_> = self.chunks_in(rect).map(|(plane, y)| self.chunk_at(plane, y, rect.left)).collect();
-        // The library fetches for itself.
-        Ok(self.object.read_all(if self.is_plain() { &ranges } else { &[] })?.into_iter().map(Some).collect())
+    fn locate(&self, rect: Rect) -> Result<Vec<Chunk>, InputError> {
+        Ok(self.ranges(rect).map(|range| Chunk::Part(self.object.clone(), range)).collect())
+    }
+
+    /// GDAL writes them row by row. In any other order they are only fetched early, each by itself.
+    fn stored_beside(&self, rect: Rect, is_forward: bool) -> Option<Rect> {
+        let number = self.layout.number(rect).checked_add_signed(if is_forward { 1 } else { -1 })?;
+        self.layout.block_at(number / self.across() as u64, number % self.across() as u64)
     }
 
     fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {
@@ -295,7 +305,7 @@ impl Decoder for TiffImage {
             return self.decode_plain(rect, packed);
         }
         let bands = self.layout.bands;
-        self.decode_by_library(rect).map(|values| Decoded { values, steps: [rect.width * bands, bands, 1] })
+        self.decode_by_library(rect, packed).map(|values| Decoded { values, steps: [rect.width * bands, bands, 1] })
     }
 
     fn is_by_bands(&self) -> bool {

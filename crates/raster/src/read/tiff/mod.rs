@@ -5,8 +5,10 @@ mod mask;
 mod predictor;
 mod tags;
 
+use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
@@ -71,7 +73,7 @@ fn check_hides_no_planes(ifd: &Ifd, file: &Object) -> Result<(), InputError> {
 }
 
 /// The file has at least one image.
-fn parse(object: &Arc<Object>) -> Result<Arc<TiffFile>, InputError> {
+fn parse(object: &Arc<Object>) -> Result<Arc<Tiff>, InputError> {
     // Each read of the header is paid for instead.
     let parse_budgets = ParseBudgets {
         max_tag_value_bytes: usize::MAX,
@@ -84,12 +86,13 @@ fn parse(object: &Arc<Object>) -> Result<Arc<TiffFile>, InputError> {
         page: Mutex::default(),
         header: Mutex::default(),
         is_parsed: false.into(),
+        lent: Mutex::default(),
     });
     let file =
         TiffFile::from_source_with_options(paged.clone(), options).map_err(|error| explain(&object.place, error))?;
     paged.is_parsed.store(true, Ordering::Relaxed);
     file.ifd(0).map_err(|error| explain(&object.place, error))?;
-    Ok(Arc::new(file))
+    Ok(Arc::new(Tiff { file, source: paged }))
 }
 
 /// The XML in which GDAL keeps a file's items of metadata.
@@ -135,6 +138,20 @@ fn explain(place: &Place, error: TiffError) -> InputError {
     place.invalid(format!("{error}; if GDAL can read it, {}", place.how_to_convert()))
 }
 
+/// A parsed file.
+pub(super) struct Tiff {
+    file: TiffFile,
+    source: Arc<Paged>,
+}
+
+impl Deref for Tiff {
+    type Target = TiffFile;
+
+    fn deref(&self) -> &TiffFile {
+        &self.file
+    }
+}
+
 struct Paged {
     object: Arc<Object>,
     /// The bytes that were read last, and their offset.
@@ -142,6 +159,23 @@ struct Paged {
     /// The parser holds nothing but what it has read, so each read is paid for. Tags may all point at the same bytes.
     header: Mutex<Reservation>,
     is_parsed: AtomicBool,
+    /// The chunks of the blocks that the library is decoding, by their offsets.
+    lent: Mutex<Vec<Weak<BTreeMap<u64, Bytes>>>>,
+}
+
+impl Paged {
+    /// Has the library find these chunks without a read, until what this gives is dropped.
+    fn lend(&self, chunks: impl Iterator<Item = (u64, Bytes)>) -> impl Sized {
+        let (chunks, mut lent) = (Arc::new(BTreeMap::from_iter(chunks)), self.lent.lock().unwrap());
+        lent.retain(|chunks| chunks.strong_count() > 0);
+        lent.push(Arc::downgrade(&chunks));
+        chunks
+    }
+
+    fn lent_at(&self, offset: u64, bytes: usize) -> Option<Bytes> {
+        let find = |chunks: Arc<BTreeMap<u64, Bytes>>| chunks.get(&offset).filter(|it| it.len() >= bytes).cloned();
+        self.lent.lock().unwrap().iter().filter_map(Weak::upgrade).find_map(find)
+    }
 }
 
 impl TiffSource for Paged {
@@ -150,6 +184,9 @@ impl TiffSource for Paged {
     }
 
     fn read_exact_at(&self, offset: u64, bytes: usize) -> Result<Vec<u8>, TiffError> {
+        if let Some(chunk) = self.lent_at(offset, bytes) {
+            return Ok(chunk[..bytes].to_vec());
+        }
         let ours = |error| TiffError::Io(std::io::Error::other(error), String::new());
         if !self.is_parsed.load(Ordering::Relaxed) {
             let parsed_bytes = (bytes as u64).min(self.len()) * BYTES_PER_HEADER_BYTE;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use zarrs::array::Array;
 
 use super::store::Store;
-use crate::read::blocks::Packed;
+use crate::read::blocks::Chunk;
 use crate::{manifest, side_by_side};
 
 /// An offset and a length, or twice the greatest number for a chunk that is left out.
@@ -33,14 +33,21 @@ pub(super) struct Shards {
     index_is_first: bool,
     has_checksum: bool,
     /// By their indices, the newest first.
-    open: Mutex<VecDeque<(Vec<u64>, Slot)>>,
+    open: Mutex<VecDeque<(Vec<u64>, Arc<Slot>)>>,
 }
 
-type Slot = Arc<Mutex<Option<Arc<Shard>>>>;
+/// The first thread that wants a shard opens it, while the others wait.
+#[derive(Default)]
+struct Slot {
+    shard: OnceLock<Arc<Shard>>,
+    opening: Mutex<()>,
+}
 
 struct Shard {
-    object: Object,
+    object: Arc<Object>,
     index: Bytes,
+    /// The chunks that it has, by their offsets and then their numbers.
+    order: OnceLock<Vec<u32>>,
     _reservation: Reservation,
 }
 
@@ -81,58 +88,94 @@ impl Shards {
         self.shape.iter().product()
     }
 
-    /// The chunks with these indices, as they are stored. None may have more than `bytes_max`.
-    pub fn fetch(&self, store: &Store, chunks: &[Vec<u64>], bytes_max: u64) -> Result<Packed, InputError> {
+    /// The indices of a chunk's shard, and its number in that.
+    fn place_of(&self, chunk: &[u64]) -> (Vec<u64>, u64) {
+        let axes = || chunk.iter().zip(&self.shape);
+        let number = axes().fold(0, |number, (index, side)| number * side + index % side);
+        (axes().map(|(index, side)| index / side).collect(), number)
+    }
+
+    /// Where the chunks with these indices lie. None may have more than `bytes_max`.
+    pub fn locate(&self, store: &Store, chunks: &[Vec<u64>], bytes_max: u64) -> Result<Vec<Chunk>, InputError> {
         let mut by_shard = BTreeMap::<Vec<u64>, Vec<(usize, u64)>>::new();
         for (place, chunk) in chunks.iter().enumerate() {
-            let axes = || chunk.iter().zip(&self.shape);
-            let number = axes().fold(0, |number, (index, side)| number * side + index % side);
-            by_shard.entry(axes().map(|(index, side)| index / side).collect()).or_default().push((place, number));
+            let (shard, number) = self.place_of(chunk);
+            by_shard.entry(shard).or_default().push((place, number));
         }
         let most = OPEN_MAX.min((INDEXES_BYTES_MAX / (self.chunks() * ENTRY_BYTES)) as usize).max(2 * by_shard.len());
-        let fetch = |(indices, wanted): &(Vec<u64>, Vec<(usize, u64)>)| {
-            let Some(shard) = self.shard(store, indices, most)? else { return Ok(Vec::new()) };
-            let stored = wanted.iter().filter_map(|&(place, number)| Some((place, shard.range(number)?)));
-            let (places, ranges): (Vec<_>, Vec<_>) = stored.unzip();
-            if ranges.iter().any(|range| range.end - range.start > bytes_max) {
-                return Err(shard
-                    .object
-                    .place
-                    .invalid("it is longer than the array's metadata allows; write the array again"));
-            }
-            Ok(places.into_iter().zip(shard.object.read_all(&ranges)?).collect())
-        };
-        let at_once = if let Place::Url(_) = store.place { SHARDS_AT_ONCE } else { 1 };
-        let mut packed = vec![None; chunks.len()];
-        for (place, bytes) in side_by_side(&Vec::from_iter(by_shard), at_once, fetch)?.into_iter().flatten() {
-            packed[place] = Some(bytes);
+        if let Place::Url(_) = store.place {
+            let closed = Vec::from_iter(by_shard.keys().filter(|indices| self.opened(indices).is_none()));
+            side_by_side(&closed, SHARDS_AT_ONCE, |indices| self.shard(store, indices, most))?;
         }
-        Ok(packed)
+        let mut located = Vec::from_iter(chunks.iter().map(|_| Chunk::Absent));
+        for (indices, wanted) in by_shard {
+            let Some(shard) = self.shard(store, &indices, most)? else { continue };
+            for (place, range) in wanted.into_iter().filter_map(|(place, number)| Some((place, shard.range(number)?))) {
+                if range.end - range.start > bytes_max {
+                    let why = "it is longer than the array's metadata allows; write the array again";
+                    return Err(shard.object.place.invalid(why));
+                }
+                located[place] = Chunk::Part(shard.object.clone(), range);
+            }
+        }
+        Ok(located)
+    }
+
+    /// The place along two axes of the chunk that follows this one in its open shard, or precedes it. Where a shard has
+    /// several chunks for each such place, those are taken to lie row by row.
+    pub fn beside(&self, chunk: &[u64], axes: [usize; 2], is_forward: bool) -> Option<[u64; 2]> {
+        let ((indices, number), step) = (self.place_of(chunk), if is_forward { 1 } else { -1 });
+        let (shard, [height, width]) = (self.opened(&indices)?, axes.map(|axis| self.shape[axis]));
+        let within = if height * width == self.chunks() && shard.range(number).is_some() {
+            let next = shard.beside(number, step)?;
+            axes.map(|axis| next / self.shape[axis + 1..].iter().product::<u64>() % self.shape[axis])
+        } else {
+            let next = (chunk[axes[0]] % height * width + chunk[axes[1]] % width).checked_add_signed(step as i64)?;
+            (next < height * width).then_some([next / width, next % width])?
+        };
+        Some([indices[axes[0]] * height + within[0], indices[axes[1]] * width + within[1]])
+    }
+
+    fn opened(&self, indices: &[u64]) -> Option<Arc<Shard>> {
+        self.open.lock().unwrap().iter().find(|(other, _)| other == indices)?.1.shard.get().cloned()
     }
 
     fn shard(&self, store: &Store, indices: &[u64], most: usize) -> Result<Option<Arc<Shard>>, InputError> {
         let slot = manifest::recent(&self.open, indices.to_vec(), most);
-        let mut slot = slot.lock().unwrap();
-        if slot.is_none() {
+        let _alone = slot.opening.lock().unwrap();
+        if slot.shard.get().is_none() {
             let Some(object) = store.open(self.files.chunk_key(indices).as_str())? else { return Ok(None) };
             let damaged = || object.place.invalid("the index of this shard is damaged; write the array again");
             let entries = self.chunks() * ENTRY_BYTES;
             let bytes = entries + if self.has_checksum { CHECKSUM_BYTES } else { 0 };
             let last = object.size().checked_sub(bytes).ok_or_else(damaged)?;
             let (start, _reservation) =
-                (if self.index_is_first { 0 } else { last }, memory::reserve(bytes, &object.place)?);
+                (if self.index_is_first { 0 } else { last }, memory::reserve(bytes + bytes / 4, &object.place)?);
             let mut index = object.read(start..start + bytes)?;
             let checksum = index.split_off(entries as usize);
             if self.has_checksum && checksum != crc32c::crc32c(&index).to_le_bytes()[..] {
                 return Err(damaged());
             }
-            *slot = Some(Arc::new(Shard { object, index, _reservation }));
+            slot.shard.get_or_init(|| Shard { object: object.into(), index, order: OnceLock::new(), _reservation }.into());
         }
-        Ok(slot.clone())
+        Ok(slot.shard.get().cloned())
     }
 }
 
 impl Shard {
+    /// The chunk that is stored so many after this one.
+    fn beside(&self, chunk: u64, step: isize) -> Option<u64> {
+        let rank = |&chunk: &u32| (self.range(chunk.into()).map(|range| range.start), chunk);
+        let order = self.order.get_or_init(|| {
+            let chunks = (0..=u32::MAX).take(self.index.len() / ENTRY_BYTES as usize);
+            let mut order = Vec::from_iter(chunks.filter(|chunk| rank(chunk).0.is_some()));
+            order.sort_unstable_by_key(rank);
+            order
+        });
+        let place = order.binary_search_by_key(&rank(&chunk.try_into().ok()?), rank).ok()?;
+        order.get(place.checked_add_signed(step)?).map(|&chunk| chunk.into())
+    }
+
     fn range(&self, chunk: u64) -> Option<Range<u64>> {
         let words = self.index.as_chunks().0;
         let [start, length] = [0, 1].map(|word| u64::from_le_bytes(words[2 * chunk as usize + word]));

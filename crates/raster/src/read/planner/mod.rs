@@ -1,0 +1,471 @@
+//! Decides what is fetched, when, and in which requests. It is the same for all formats, and cannot change what is read.
+//!
+//! ```text
+//! a tile's Intent --some seconds before its turn--> its blocks are due --room--> a run is started --> a reader takes it
+//! ```
+//!
+//! Blocks that are due are fetched in the order in which they were announced. Each brings along a [run](runs) of the blocks
+//! that are stored beside it and that some [intent](intents) wants. A request takes no thread: the planner keeps its handle,
+//! and the block's reader waits on that.
+//!
+//! What limits it is bytes: those that are on their way or wait for their readers may fill a part of the
+//! [cache](crate::cache). A huge job always has that part full. So the first blocks of a raster that is opened beside it go
+//! first, and have room of their own.
+
+mod chunks;
+mod intents;
+mod runs;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Condvar, MutexGuard};
+use std::time::{Duration, Instant};
+
+use seamline_io::PerProcess;
+use seamline_io::ahead;
+use seamline_io::pulse::{self, Pulse};
+use seamline_model::{InputError, Rect};
+
+use crate::cache;
+pub(super) use chunks::{Chunk, Packed, fetch_chunks};
+use chunks::{Started, bytes_of};
+pub use intents::Intent;
+use intents::Intents;
+pub(super) use intents::foresee;
+use runs::Located;
+
+/// Each thread takes fresh memory, and most files on a disk are in the system's cache. So at first only so many of those
+/// are read at once, and one more whenever a reader has had to wait.
+const NEAR_AT_ONCE_AT_FIRST: usize = 2;
+
+/// Beyond so many hints, the oldest are dropped.
+const WAITING_MAX: usize = 1 << 14;
+
+/// So many of a raster's blocks go first, if another has had several times as many announced.
+const EARLY_BLOCKS: u64 = 128;
+/// Their hints are numbered from 0, and all others from this.
+const FIRST_ORDINARY_HINT: u64 = 1 << 62;
+
+/// A block that was due before one which is missed, and has been so for this long, will probably never be read.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+
+/// A reader that waits for a disk passes on its signs of life so often.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// About what the planner and the store keep for a chunk, besides its bytes.
+const CHUNK_OVERHEAD_BYTES: u64 = 1 << 10;
+
+static QUEUE: PerProcess<Queue> = PerProcess::new(Queue::new);
+static STARTED: Condvar = Condvar::new();
+
+/// An opened raster, a file or a mask of it, and the first row and column of a block.
+pub(super) type Key = (u64, u64, [u64; 2]);
+
+/// The blocks of one file, or of one Zarr.
+pub(super) trait Stored: Send + Sync {
+    fn key(&self, block: Rect) -> Key;
+
+    /// The pixels of the whole raster that a block shows, if any.
+    fn in_raster(&self, block: Rect) -> Option<Rect>;
+
+    /// The files that are read for each of those pixels.
+    fn layers(&self) -> u64;
+
+    /// Whether it lies on this machine, where nothing is gained by joining reads.
+    fn is_near(&self) -> bool;
+
+    /// It may have to wait for an index.
+    fn locate(&self, block: Rect) -> Result<Vec<Chunk>, InputError>;
+
+    /// The block that follows in the same objects, or the one that precedes.
+    fn stored_beside(&self, block: Rect, is_forward: bool) -> Option<Rect>;
+
+    /// Whether no reader has the block in some form, or is at it.
+    fn is_missing(&self, block: Rect) -> bool;
+}
+
+/// The parts of the cache that the planner may fill.
+#[derive(Clone, Copy)]
+struct Budget {
+    /// No block is begun beyond this.
+    to_begin: u64,
+    /// Its run may go on to this, so that runs stay long while memory is short.
+    to_join: u64,
+    /// For the blocks among those that are not due yet.
+    early: u64,
+    /// A run brings no block that comes after so many bytes of input. Of those, about a fifth wait at a time.
+    reach: u64,
+}
+
+struct Queue {
+    blocks: BTreeMap<Key, Entry>,
+    /// Those that have yet to be begun, by the numbers of their hints.
+    waiting: BTreeMap<u64, Key>,
+    /// Those that go with an intent, unless another wants them then.
+    tied: BTreeSet<(u64, Key)>,
+    rasters: BTreeMap<u64, Raster>,
+    /// Numbers hints, intents and entries.
+    clock: u64,
+    /// The bytes of all entries, and of those that are not due.
+    held_bytes: u64,
+    early_bytes: u64,
+    /// The threads that are reading files on this machine.
+    reading_near: usize,
+    near_at_once: usize,
+    /// A thread that has been called and has not come yet holds a copy. It will call the next.
+    call: Arc<()>,
+}
+
+#[derive(Default)]
+struct Raster {
+    hints: u64,
+    intents: Intents,
+}
+
+struct Entry {
+    /// Tells it from a later entry for the same block.
+    id: u64,
+    /// The number and the time of its hint, if it is due.
+    due: Option<(u64, Instant)>,
+    /// Its pixels in the raster, and the first intent that has any of them.
+    tie: Option<(Rect, u64)>,
+    bytes: u64,
+    phase: Phase,
+}
+
+enum Phase {
+    Waiting { file: Arc<dyn Stored>, block: Rect, expected_bytes: u64 },
+    /// It has room, and a thread is finding its chunks. Any run may still take it along.
+    Locating,
+    Starting(Pulse),
+    Started(Started),
+}
+
+impl Budget {
+    fn now() -> Budget {
+        let limit = cache::limit();
+        Budget { to_begin: limit / 3, to_join: limit / 2, early: limit / 4, reach: limit }
+    }
+}
+
+fn queue() -> MutexGuard<'static, Queue> {
+    QUEUE.lock().unwrap()
+}
+
+/// Says that some blocks of about so many bytes each are due.
+pub(super) fn announce(file: Arc<dyn Stored>, blocks: &[Rect], expected_bytes: u64) {
+    if expected_bytes > Budget::now().to_begin {
+        return;
+    }
+    let (mut queue, mut dropped) = (queue(), Vec::new());
+    for &block in blocks {
+        let key = file.key(block);
+        if queue.blocks.get(&key).is_some_and(|entry| entry.due.is_some()) {
+            continue;
+        }
+        let hint = queue.number_hint(key.0);
+        let entry = queue.remove(key).unwrap_or_else(|| {
+            queue.new_entry(&*file, block, Phase::Waiting { file: file.clone(), block, expected_bytes })
+        });
+        queue.insert(key, Entry { due: Some((hint, Instant::now())), ..entry });
+        let oldest = queue.waiting.range(FIRST_ORDINARY_HINT..).chain(&queue.waiting).next().map(|(_, &key)| key);
+        dropped.extend(oldest.filter(|_| queue.waiting.len() > WAITING_MAX).map(|key| queue.remove(key)));
+    }
+    go_on(queue);
+}
+
+/// The block, if it has been started and that has worked. Otherwise its reader must [`fetch`] it.
+pub(super) fn take(key: Key) -> Option<Packed> {
+    let mut queue = queue();
+    if let Some(Entry { phase: Phase::Waiting { .. } | Phase::Locating | Phase::Starting(_), .. }) =
+        queue.blocks.get(&key)
+    {
+        queue.near_at_once += 1;
+    }
+    while let Some(Entry { phase: Phase::Starting(signs), .. }) = queue.blocks.get(&key) {
+        if signs.take() {
+            pulse::beat();
+        }
+        queue = STARTED.wait_timeout(queue, LOOK_EVERY).unwrap().0;
+    }
+    queue.rasters.get_mut(&key.0)?.intents.note_served(key);
+    let Entry { due, phase, .. } = queue.remove(key)?;
+    let _dropped = match (&phase, due) {
+        (Phase::Waiting { expected_bytes, .. }, Some((hint, _)))
+            if queue.held_bytes.saturating_add(*expected_bytes) > Budget::now().to_begin =>
+        {
+            queue.remove_stale(hint)
+        }
+        _ => Vec::new(),
+    };
+    go_on(queue);
+    if let Phase::Started(started) = phase { started.wait().ok() } else { None }
+}
+
+/// Fetches a block for its reader, who could not [`take`] it, and with it a run.
+pub(super) fn fetch(file: &dyn Stored, block: Rect) -> Result<Packed, InputError> {
+    let mut run = run_around(file, block)?.into_iter();
+    let own = run.next().expect("a run begins with its block").1;
+    if run.len() == 0 {
+        return fetch_chunks(own);
+    }
+    // Other readers will wait for these requests, so their signs of life are not this reader's alone.
+    start(queue(), file, Some(own), run, Pulse::default()).expect("it was given").wait()
+}
+
+/// Drops the blocks of a raster that is closed.
+pub(super) fn forget(raster: u64) {
+    let mut queue = queue();
+    queue.rasters.remove(&raster);
+    let own = queue.blocks.range((raster, 0, [0; 2])..(raster + 1, 0, [0; 2]));
+    let keys: Vec<_> = own.map(|(&key, _)| key).collect();
+    let _dropped: Vec<_> = keys.into_iter().map(|key| queue.remove(key)).collect();
+    go_on(queue);
+}
+
+/// Gives its number.
+fn add_intent(parts: &[(u64, Rect)]) -> u64 {
+    let mut queue = queue();
+    let number = queue.tick();
+    parts.iter().for_each(|&(raster, rect)| queue.rasters.entry(raster).or_default().intents.add(number, rect));
+    number
+}
+
+fn note_due(intent: u64, parts: &[(u64, Rect)]) {
+    let mut queue = queue();
+    for (raster, _) in parts {
+        queue.rasters.get_mut(raster).into_iter().for_each(|raster| raster.intents.note_due(intent));
+    }
+}
+
+fn remove_intent(intent: u64, parts: &[(u64, Rect)]) {
+    if parts.is_empty() {
+        return;
+    }
+    let (mut queue, mut dropped) = (queue(), Vec::new());
+    for &(raster, rect) in parts {
+        queue.rasters.get_mut(&raster).into_iter().for_each(|raster| raster.intents.remove(intent, rect));
+    }
+    while let Some(&(_, key)) = queue.tied.range((intent, Key::default())..(intent + 1, Key::default())).next() {
+        let entry = queue.remove(key).expect("only entries are tied");
+        match entry.tie.and_then(|(rect, _)| queue.tie(key.0, rect)) {
+            tie @ Some(_) => queue.insert(key, Entry { tie, ..entry }),
+            None => dropped.push(entry),
+        }
+    }
+    go_on(queue);
+    STARTED.notify_all();
+}
+
+/// Has one more thread begin blocks, if there is room for the next.
+fn go_on(queue: MutexGuard<Queue>) {
+    cache::note_fetched(queue.held_bytes);
+    if Arc::strong_count(&queue.call) == 1 && queue.may_begin_next() {
+        let call = queue.call.clone();
+        drop(queue);
+        ahead::soon(move || {
+            drop(call);
+            while begin_next().is_some() {}
+        });
+    }
+}
+
+fn begin_next() -> Option<()> {
+    let mut queue = Some(queue()).filter(|queue| queue.may_begin_next())?;
+    let (hint, key) = queue.waiting.first_key_value().map(|(&hint, &key)| (hint, key))?;
+    let entry = queue.remove(key)?;
+    let Phase::Waiting { file, block, expected_bytes } = entry.phase else {
+        unreachable!("only those that wait are in line")
+    };
+    queue.insert(key, Entry { bytes: expected_bytes, phase: Phase::Locating, ..entry });
+    queue.reading_near += usize::from(file.is_near());
+    go_on(queue);
+
+    let signs = if hint < FIRST_ORDINARY_HINT { Pulse::default() } else { Pulse::of_work_ahead() };
+    // Its reader may have begun on it since the hint. If it cannot be located, that reader will see why.
+    let run = file.is_missing(block).then(|| signs.during(|| run_around(&*file, block)).ok()).flatten();
+    let run = run.filter(|run| bytes_of(&run[0].1) > 0);
+    let mut queue = self::queue();
+    let is_still_ours = matches!(queue.blocks.get(&key), Some(Entry { id, phase: Phase::Locating, .. }) if *id == entry.id);
+    match run {
+        Some(run) if is_still_ours => drop(start(queue, &*file, None, run.into_iter(), signs)),
+        _ => {
+            let _dropped = is_still_ours.then(|| queue.remove(key));
+            go_on(queue);
+        }
+    }
+    self::queue().reading_near -= usize::from(file.is_near());
+    Some(())
+}
+
+fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError> {
+    let first = (block, file.locate(block)?);
+    if file.is_near() {
+        return Ok(vec![first]);
+    }
+    let budget = Budget::now();
+    let room = budget.to_join.saturating_sub(queue().held_bytes);
+    Ok(runs::around(file, first, [room, budget.reach], |block| queue().distance_to(file, block)))
+}
+
+/// Starts those blocks of a run that are still wanted and have room, together with a reader's own chunks.
+fn start(
+    mut queue: MutexGuard<Queue>,
+    file: &dyn Stored,
+    own: Option<Vec<Chunk>>,
+    run: impl Iterator<Item = Located>,
+    signs: Pulse,
+) -> Option<Started> {
+    let (budget, mut claimed, mut blocks, mut replaced) = (Budget::now(), Vec::new(), Vec::new(), Vec::new());
+    for (block, chunks) in run {
+        let (key, bytes) = (file.key(block), bytes_of(&chunks) + CHUNK_OVERHEAD_BYTES * chunks.len() as u64);
+        let has_room = match queue.blocks.get(&key).map(|entry| &entry.phase) {
+            Some(Phase::Locating) => true,
+            Some(_) => queue.held_bytes + bytes <= budget.to_join,
+            None => queue.held_bytes + bytes <= budget.to_join && queue.early_bytes + bytes <= budget.early,
+        };
+        if !has_room {
+            break;
+        } else if queue.distance_to(file, block).is_some() {
+            let entry = queue.remove(key).unwrap_or_else(|| queue.new_entry(file, block, Phase::Locating));
+            replaced.push(entry.phase);
+            claimed.push((key, entry.id));
+            blocks.push(chunks);
+            queue.insert(key, Entry { bytes, phase: Phase::Starting(signs.clone()), ..entry });
+        }
+    }
+    go_on(queue);
+    cache::make_room();
+
+    let (claimed, has_own) = (Arc::<[(Key, u64)]>::from(claimed), own.is_some());
+    blocks.extend(own);
+    let entries = claimed.clone();
+    let on_arrival = move |block: usize, spare: u64| entries.get(block).into_iter().for_each(|&it| shrink(it, spare));
+    let mut started = signs.during(|| chunks::start(blocks, on_arrival));
+    let own = started.pop_if(|_| has_own);
+
+    let (mut queue, mut unwanted) = (self::queue(), Vec::new());
+    for ((key, id), started) in claimed.iter().zip(started) {
+        match queue.blocks.get_mut(key).filter(|entry| entry.id == *id) {
+            Some(entry) => entry.phase = Phase::Started(started),
+            None => unwanted.push(started),
+        }
+    }
+    drop(queue);
+    STARTED.notify_all();
+    own
+}
+
+/// Notes that an entry takes so many bytes less than it could have.
+fn shrink((key, id): (Key, u64), spare_bytes: u64) {
+    let mut queue = queue();
+    if queue.blocks.get(&key).is_some_and(|entry| entry.id == id)
+        && let Some(entry) = queue.remove(key)
+    {
+        queue.insert(key, Entry { bytes: entry.bytes.saturating_sub(spare_bytes), ..entry });
+        go_on(queue);
+    }
+}
+
+impl Queue {
+    fn new() -> Queue {
+        Queue {
+            blocks: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            tied: BTreeSet::new(),
+            rasters: BTreeMap::new(),
+            clock: 0,
+            held_bytes: 0,
+            early_bytes: 0,
+            reading_near: 0,
+            near_at_once: NEAR_AT_ONCE_AT_FIRST,
+            call: Arc::default(),
+        }
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.clock += 1;
+        self.clock
+    }
+
+    fn number_hint(&mut self, raster: u64) -> u64 {
+        let hints = &mut self.rasters.entry(raster).or_default().hints;
+        *hints += 1;
+        let own = *hints;
+        let goes_first = own <= EARLY_BLOCKS && self.rasters.values().any(|it| it.hints > EARLY_BLOCKS.max(4 * own));
+        self.tick() + if goes_first { 0 } else { FIRST_ORDINARY_HINT }
+    }
+
+    /// For a block that goes first, a fifth of the bytes do not count.
+    fn may_begin_next(&self) -> bool {
+        let Some((&hint, key)) = self.waiting.first_key_value() else { return false };
+        let Phase::Waiting { file, expected_bytes, .. } = &self.blocks[key].phase else {
+            unreachable!("only those that wait are in line")
+        };
+        let bytes = self.held_bytes.saturating_add(*expected_bytes);
+        let counted = if hint < FIRST_ORDINARY_HINT { bytes - bytes / 5 } else { bytes };
+        (!file.is_near() || self.reading_near < self.near_at_once) && counted <= Budget::now().to_begin
+    }
+
+    /// The pixels that will be read before a block, if it is wanted and has not been started.
+    fn distance_to(&self, file: &dyn Stored, block: Rect) -> Option<u64> {
+        let key = file.key(block);
+        match self.blocks.get(&key).map(|entry| &entry.phase) {
+            Some(Phase::Waiting { .. } | Phase::Locating) => Some(0),
+            Some(Phase::Starting(_) | Phase::Started(_)) => None,
+            None => self.rasters.get(&key.0)?.intents.distance_to(key, file.in_raster(block)?),
+        }
+    }
+
+    fn tie(&self, raster: u64, rect: Rect) -> Option<(Rect, u64)> {
+        Some((rect, self.rasters.get(&raster)?.intents.first_in(rect, 0)?))
+    }
+
+    fn new_entry(&mut self, file: &dyn Stored, block: Rect, phase: Phase) -> Entry {
+        let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect));
+        Entry { id: self.tick(), due: None, tie, bytes: 0, phase }
+    }
+
+    fn insert(&mut self, key: Key, entry: Entry) {
+        if let (Phase::Waiting { .. }, Some((hint, _))) = (&entry.phase, entry.due) {
+            self.waiting.insert(hint, key);
+        }
+        self.tied.extend(entry.tie.map(|(_, intent)| (intent, key)));
+        self.held_bytes += entry.bytes;
+        self.early_bytes += if entry.due.is_none() { entry.bytes } else { 0 };
+        assert!(self.blocks.insert(key, entry).is_none(), "a block has two entries");
+    }
+
+    /// What it gives must be dropped outside the lock.
+    fn remove(&mut self, key: Key) -> Option<Entry> {
+        let entry = self.blocks.remove(&key)?;
+        entry.due.inspect(|(hint, _)| _ = self.waiting.remove(hint));
+        entry.tie.inspect(|&(_, intent)| _ = self.tied.remove(&(intent, key)));
+        self.held_bytes -= entry.bytes;
+        self.early_bytes -= if entry.due.is_none() { entry.bytes } else { 0 };
+        Some(entry)
+    }
+
+    /// Takes out the [stale](STALE_AFTER) blocks before one that has had no room.
+    fn remove_stale(&mut self, missed: u64) -> Vec<Entry> {
+        let now = Instant::now();
+        let is_stale = |entry: &Entry| {
+            matches!(entry.phase, Phase::Started(_))
+                && entry.due.is_some_and(|(hint, since)| hint < missed && now - since > STALE_AFTER)
+        };
+        let stale = Vec::from_iter(self.blocks.iter().filter(|(_, entry)| is_stale(entry)).map(|(&key, _)| key));
+        stale.into_iter().filter_map(|key| self.remove(key)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomers_blocks_go_first_but_not_for_ever() {
+        let mut queue = Queue::new();
+        let [of_huge, of_newcomer] = [0, 1].map(|raster| Vec::from_iter((0..1000).map(|_| queue.number_hint(raster))));
+        assert!(of_huge.is_sorted() && of_newcomer.is_sorted());
+        assert_eq!(of_newcomer.iter().filter(|&&number| number < of_huge[0]).count() as u64, EARLY_BLOCKS);
+    }
+}

@@ -1,0 +1,60 @@
+//! Which blocks are fetched with one that is due: those stored before and after it, for as long as they are wanted.
+//!
+//! Tiles run in an order that halves the map again and again, so the tiles of the next `n` blocks make about a square, and
+//! a run along a row has about `sqrt(n)` blocks. The blocks that a run brings early wait in memory, which is what limits `n`.
+
+use seamline_model::Rect;
+use seamline_store::{GAP_BYTES_MAX, REQUEST_BYTES_MAX};
+
+use super::Stored;
+use super::chunks::{Chunk, bytes_of, requests_for};
+
+/// A run steps over at most so many blocks in a row, however small, and looks at no more than so many on each side.
+const SKIPPED_MAX: usize = 256;
+const STEPS_MAX: usize = 4096;
+
+/// A block, and where it lies.
+pub(super) type Located = (Rect, Vec<Chunk>);
+
+/// The run around a block, which comes first. The others follow in the order in which they are worth having, and take no more
+/// than `room`. `distance` gives the pixels that will be read before a block, if it is wanted at all. None is taken that
+/// lies more than `reach` bytes of input ahead.
+pub(super) fn around(
+    file: &dyn Stored,
+    first: Located,
+    [room, reach]: [u64; 2],
+    distance: impl Fn(Rect) -> Option<u64>,
+) -> Vec<Located> {
+    // A block whose bands lie apart extends a request for each band.
+    let requests = requests_for(&first.1) as u64;
+    let (start, mut bytes, mut pixels) = (first.0, bytes_of(&first.1), first.0.area() as u64);
+    let bytes_max = (requests * REQUEST_BYTES_MAX).min(bytes.saturating_add(room));
+    let mut run = vec![first];
+    for is_forward in [true, false].into_iter().filter(|_| requests > 0) {
+        let beside = |&block: &Rect| file.stored_beside(block, is_forward);
+        let (mut skipped, mut gap_bytes) = (0, 0);
+        for block in std::iter::successors(beside(&start), beside).take(STEPS_MAX) {
+            // Its own reader will see why.
+            let Ok(chunks) = file.locate(block) else { break };
+            let own_bytes = bytes_of(&chunks);
+            let is_within_reach = |&distance: &u64| {
+                let bytes_ahead = u128::from(distance) * u128::from(bytes) * u128::from(file.layers());
+                bytes_ahead <= u128::from(reach) * u128::from(pixels)
+            };
+            if own_bytes > 0 && distance(block).filter(is_within_reach).is_some() && file.is_missing(block) {
+                (bytes, pixels) = (bytes.saturating_add(own_bytes + gap_bytes), pixels + block.area() as u64);
+                if bytes > bytes_max {
+                    return run;
+                }
+                run.push((block, chunks));
+                (skipped, gap_bytes) = (0, 0);
+            } else {
+                (skipped, gap_bytes) = (skipped + 1, gap_bytes + own_bytes);
+                if skipped > SKIPPED_MAX || gap_bytes > requests * GAP_BYTES_MAX {
+                    break;
+                }
+            }
+        }
+    }
+    run
+}

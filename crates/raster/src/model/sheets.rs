@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use seamline_model::planes::{AREA, Builder, ByteLogits, NO_PIXELS, Plane, SIDE, Sheet, Value, Values};
 use seamline_model::planes::{blocks_of, holes_of, raise, square, transpose};
+use seamline_model::simd::Simd;
 use seamline_model::{Image, InputError, Label, Pixels, Rect, Remainders, Steps, vectorised};
 
 use super::quantise::Quantiser;
@@ -91,6 +92,9 @@ impl Converter {
         for &place in places {
             let valid = (&mut converted.valid[..], block);
             let cell = match &self.form {
+                Form::Bytes(logits, steps) if self.labels >= SIDE => {
+                    Values::Bytes(self.sparse_sheet(place, valid, &mut bytes)?, logits.clone(), *steps)
+                }
                 Form::Bytes(logits, steps) => {
                     let sheet = self.sheet(place, valid, |part, planes| self.read_bytes(part, &mut bytes, planes))?;
                     Values::Bytes(sheet, logits.clone(), *steps)
@@ -185,14 +189,42 @@ impl Converter {
         let squares = place.height.div_ceil(SIDE) * place.width.div_ceil(SIDE);
         let _room = Room::make(Sheet::<T>::bytes_max((squares * AREA) as u64, self.labels));
         let (mut builder, mut planes) = (Builder::new(place.height, place.width, squares * self.labels), Vec::new());
-        let width = (STRIPE_BYTES / (AREA * self.labels * size_of::<T>())).max(4) * SIDE;
         let has_holes_in_words = matches!(self.form, Form::Words);
-        for part in rects::parts(Rect { top: 0, left: 0, ..place }, SIDE, width) {
-            let part = Rect { top: place.top + part.top, left: place.left + part.left, ..part };
+        for part in self.stripes::<T>(place) {
             let own = read(part, &mut planes)?;
             rects::copy((&own, part), (&mut *valid.0, valid.1), 1);
             let valid = (!has_holes_in_words).then_some(&own[..]);
             vectorised!(self.quantiser.isa, _S => builder.add_row(&planes, (part.height, part.width), valid));
+        }
+        Ok(builder.finish())
+    }
+
+    /// Those few squares.
+    fn stripes<T>(&self, place: Rect) -> impl Iterator<Item = Rect> {
+        let width = (STRIPE_BYTES / (AREA * self.labels * size_of::<T>())).max(4) * SIDE;
+        let parts = rects::parts(Rect { top: 0, left: 0, ..place }, SIDE, width);
+        parts.map(move |part| Rect { top: place.top + part.top, left: place.left + part.left, ..part })
+    }
+
+    /// The same for pixels of many bytes, of which only the labels that a square has are turned into planes.
+    fn sparse_sheet(
+        &self,
+        place: Rect,
+        valid: (&mut [bool], Rect),
+        bytes: &mut Bytes,
+    ) -> Result<Sheet<u8>, InputError> {
+        let squares = place.height.div_ceil(SIDE) * place.width.div_ceil(SIDE);
+        let _room = Room::make(Sheet::<u8>::bytes_max((squares * AREA) as u64, self.labels));
+        let mut builder = Builder::new(place.height, place.width, squares * self.labels);
+        for part in self.stripes::<u8>(place) {
+            self.raster.read_bytes(part, bytes)?;
+            rects::copy((&bytes.valid, part), (&mut *valid.0, valid.1), 1);
+            vectorised!(self.quantiser.isa, S => for left in (0..part.width).step_by(SIDE) {
+                let size = (part.height, SIDE.min(part.width - left));
+                let pixels = (&bytes.values[left * self.labels..], part.width * self.labels);
+                add_present::<S>(&mut builder, pixels, size, self.labels);
+                builder.end_block(&holes_of(&bytes.valid[left..], part.width, size));
+            });
         }
         Ok(builder.finish())
     }
@@ -261,6 +293,37 @@ impl Converter {
     }
 }
 
+/// Adds the planes that are not all 0 in a square of pixels, whose rows begin `stride` apart. It takes 16 labels at a time.
+#[inline(always)]
+fn add_present<S: Simd>(
+    builder: &mut Builder<u8>,
+    (values, stride): (&[u8], usize),
+    (height, width): (usize, usize),
+    labels: usize,
+) {
+    let mut planes = [[0; AREA]; SIDE];
+    for next in (0..labels).step_by(SIDE) {
+        // The last labels overlap those before.
+        let (first, mut any) = (next.min(labels - SIDE), [0; SIDE]);
+        for y in 0..height {
+            for pixel in values[y * stride..][..width * labels].chunks_exact(labels) {
+                any.iter_mut().zip(&pixel[first..][..SIDE]).for_each(|(any, value)| *any |= value);
+            }
+        }
+        any[..next - first].fill(0);
+        if any == [0; SIDE] {
+            continue;
+        }
+        for y in 0..height {
+            let rows = (&mut planes.as_flattened_mut()[y * SIDE..], AREA);
+            transpose::<S, u8>((&values[y * stride + first..], labels), rows, width, SIDE);
+        }
+        for (label, (plane, _)) in (first..).zip(planes.iter().zip(any)).filter(|(_, (_, any))| *any != 0) {
+            builder.add(label as Label, plane);
+        }
+    }
+}
+
 impl Collected {
     fn new(block: Rect) -> Collected {
         let (rows, columns) = (block.height.div_ceil(SIDE), block.width.div_ceil(SIDE));
@@ -285,6 +348,9 @@ impl Collected {
         /// So many columns are looked at together.
         const SPAN: usize = 4 * SIDE;
         let Rect { height, width, .. } = self.block;
+        if stride == 0 && values[..width].iter().all(|&value| value == 0) {
+            return;
+        }
         for top in (0..height).step_by(SIDE) {
             let (rows, Row { slabs, owners }) = (SIDE.min(height - top), &mut self.rows[top / SIDE]);
             for first in (0..width).step_by(SPAN) {

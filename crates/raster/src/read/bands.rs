@@ -11,7 +11,7 @@ use crate::nodata::BandTally;
 #[derive(Clone, Copy)]
 pub(crate) struct Band<'a> {
     pub values: &'a [u8],
-    /// The bytes from one row to the next.
+    /// The bytes from one row to the next. It is 0 for a band that the file leaves out, whose rows are all alike.
     pub stride: usize,
 }
 
@@ -54,6 +54,10 @@ impl<'a> BandSink<'a> {
     /// Whether it takes bands of this type, which then follow.
     pub fn accepts(&mut self, element: Element, declared: Option<f64>) -> bool {
         self.stored_as = (element, declared);
+        self.wants(element)
+    }
+
+    pub fn wants(&self, element: Element) -> bool {
         element == Element::U8 || !self.wants_bytes
     }
 

@@ -279,7 +279,8 @@ impl<D: Decoder> Blocks<D> {
             block.intersection(rect).and_then(|part| line_with(block, part)).is_some()
                 && self.block_store.frame_key(block).is_there()
         };
-        let due = Vec::from_iter(self.decoder.layout().blocks(rect).filter(|&it| !is_in_frame(it) && self.is_missing(it)));
+        let due =
+            Vec::from_iter(self.decoder.layout().blocks(rect).filter(|&it| !is_in_frame(it) && self.is_missing(it)));
         if !due.is_empty() {
             let block_store = self.block_store.detached();
             let file = Blocks { place: self.place.clone(), block_store, decoder: self.decoder.clone() };
@@ -307,7 +308,9 @@ impl<D: Decoder> Blocks<D> {
     /// Has the disk or the store begin on these pixels.
     pub fn expect(&self, rect: Rect) {
         if ahead::is_foreseeing() {
-            return if !self.is_near() { self.block_store.foresee(rect) };
+            return if !self.is_near() {
+                self.block_store.foresee(rect)
+            };
         } else if self.is_cached() || !self.is_near() {
             return self.announce(rect);
         }
@@ -407,7 +410,11 @@ impl<D: Decoder> Blocks<D> {
     pub fn each_band(&self, rect: Rect, take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
         let layout @ Layout { bands, element, .. } = self.decoder.layout();
         let (blocks, size) = (Vec::from_iter(layout.blocks(rect)), element.size());
-        if blocks == [rect]
+        if let Some(value) = self.decoder.left_out(rect)? {
+            let row = value.repeat(rect.width);
+            (0..bands).for_each(|_| take(Band { values: &row, stride: 0 }));
+            return Ok(());
+        } else if blocks == [rect]
             && IS_READING_ONCE.get()
             && self.decoder.can_stream()
             && !self.block_store.key(rect).is_there()

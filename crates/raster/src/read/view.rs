@@ -236,7 +236,9 @@ impl Values for Viewed {
         let is_read = self.values.read_bytes(rect, pixels)?;
         if is_read {
             self.heed_alpha(&mut pixels.values, &mut pixels.valid)?;
-            self.blank.mark_bytes(&pixels.values, &mut pixels.valid, self.bands_shown());
+            if self.alpha.is_some() || self.blank != self.values.nodata() {
+                self.blank.mark_bytes(&pixels.values, &mut pixels.valid, self.bands_shown());
+            }
         }
         Ok(is_read)
     }

@@ -74,7 +74,8 @@ pub(super) fn start(blocks: Vec<Vec<Chunk>>, on_arrival: impl Fn(usize, u64) + C
         }
         Chunk::File { place, bytes_max, check } => {
             let on_arrival = on_arrival.clone();
-            let coming = place.start_getting(bytes_max, move |bytes| on_arrival(block, bytes_max.saturating_sub(bytes)));
+            let coming =
+                place.start_getting(bytes_max, move |bytes| on_arrival(block, bytes_max.saturating_sub(bytes)));
             match place {
                 // The check may look at the file again, which must be right after it was read.
                 Place::Path(_) => Arriving::Here(coming.wait().and_then(check)),

@@ -133,7 +133,11 @@ struct Entry {
 }
 
 enum Phase {
-    Waiting { file: Arc<dyn Stored>, block: Rect, expected_bytes: u64 },
+    Waiting {
+        file: Arc<dyn Stored>,
+        block: Rect,
+        expected_bytes: u64,
+    },
     /// It has room, and a thread is finding its chunks. Any run may still take it along.
     Locating,
     Starting(Pulse),
@@ -285,7 +289,8 @@ fn begin_next() -> Option<()> {
     let run = file.is_missing(block).then(|| signs.during(|| run_around(&*file, block)).ok()).flatten();
     let run = run.filter(|run| bytes_of(&run[0].1) > 0);
     let mut queue = self::queue();
-    let is_still_ours = matches!(queue.blocks.get(&key), Some(Entry { id, phase: Phase::Locating, .. }) if *id == entry.id);
+    let is_still_ours =
+        matches!(queue.blocks.get(&key), Some(Entry { id, phase: Phase::Locating, .. }) if *id == entry.id);
     match run {
         Some(run) if is_still_ours => drop(start(queue, &*file, None, run.into_iter(), signs)),
         _ => {

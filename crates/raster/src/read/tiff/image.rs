@@ -13,7 +13,7 @@ use seamline_store::Object;
 use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
 use tiff_reader::{ByteOrder, TiffFile, filters};
 
-use super::{Tiff, explain, predictor};
+use super::{Tiff, explain, lzw, predictor};
 use crate::read::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
 use crate::read::pool::with_pool;
 use crate::read::stamps::{self, Stamped};
@@ -151,7 +151,7 @@ impl TiffImage {
         let start = values.len();
         match self.compression {
             Some(Compression::None) => values.extend_from_slice(&packed[..packed.len().min(bytes_max)]),
-            // The library's own decoders for these two are several times slower.
+            // The library's own decoders for these three are several times slower.
             Some(Compression::Zstd) => {
                 let mut end = Cursor::new(values);
                 end.set_position(start as u64);
@@ -160,6 +160,11 @@ impl TiffImage {
             Some(Compression::Deflate | Compression::DeflateOld) => {
                 values.resize(start + bytes_max, 0);
                 let bytes = libdeflater::Decompressor::new().zlib_decompress(packed, &mut values[start..]);
+                values.truncate(start + bytes.unwrap_or(0));
+            }
+            Some(Compression::Lzw) => {
+                values.resize(start + bytes_max, 0);
+                let bytes = lzw::decode(packed, &mut values[start..]);
                 values.truncate(start + bytes.unwrap_or(0));
             }
             Some(other) => {
@@ -180,7 +185,8 @@ impl TiffImage {
         let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
         let (start, row_bytes) = (values.len(), self.chunk.1 * samples * self.layout.element.size());
         if packed.is_empty() {
-            values.extend(self.fill_value.iter().cycle().take(rows * row_bytes));
+            let row = self.fill_value.repeat(row_bytes / self.fill_value.len());
+            (0..rows).for_each(|_| values.extend_from_slice(&row));
             return Ok(());
         }
         self.decompress(packed, self.chunk.0 * row_bytes, values)?;

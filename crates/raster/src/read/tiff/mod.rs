@@ -1,6 +1,7 @@
 //! GeoTIFF and COG. `tiff-reader` parses the file and undoes compressions and predictors.
 
 mod image;
+mod lzw;
 mod mask;
 mod predictor;
 mod tags;

@@ -1,6 +1,6 @@
 //! TIFF's predictors, which store each value as its difference from the pixel before.
 //!
-//! The library undoes them a byte at a time, which takes longer than to decompress. These are the two usual cases in
+//! The library undoes them a byte at a time, which takes longer than to decompress. These are the usual cases in
 //! loops that are vectorised. The others go the library's way.
 
 use tiff_core::RasterLayout;
@@ -24,6 +24,9 @@ pub(super) fn undo(
             for row in rows.chunks_exact_mut(row_bytes) {
                 match (stored.predictor, stored.bits_per_sample) {
                     (HORIZONTAL, 8) => add_up(row, samples),
+                    (HORIZONTAL, 16) if order == ByteOrder::LittleEndian && cfg!(target_endian = "little") => {
+                        add_up_words(row.as_chunks_mut().0, samples);
+                    }
                     (FLOATING_POINT, 16) => floats::<2>(row, samples, &mut planes),
                     (FLOATING_POINT, 32) => floats::<4>(row, samples, &mut planes),
                     (predictor, bits) => {
@@ -47,11 +50,22 @@ fn add_up(bytes: &mut [u8], stride: usize) {
         }
         return;
     }
-    let mut pixels = bytes.chunks_exact_mut(stride);
+    add_up_pixels(bytes, stride, u8::wrapping_add);
+}
+
+/// The same for values of 16 bits.
+#[inline(always)]
+fn add_up_words(words: &mut [[u8; 2]], stride: usize) {
+    add_up_pixels(words, stride, |a, b| u16::from_ne_bytes(a).wrapping_add(u16::from_ne_bytes(b)).to_ne_bytes());
+}
+
+#[inline(always)]
+fn add_up_pixels<T: Copy>(values: &mut [T], stride: usize, add: impl Fn(T, T) -> T) {
+    let mut pixels = values.chunks_exact_mut(stride);
     let Some(mut before) = pixels.next() else { return };
     for pixel in pixels {
-        for (byte, earlier) in pixel.iter_mut().zip(before) {
-            *byte = byte.wrapping_add(*earlier);
+        for (value, earlier) in pixel.iter_mut().zip(before) {
+            *value = add(*value, *earlier);
         }
         before = pixel;
     }

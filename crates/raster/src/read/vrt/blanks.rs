@@ -19,8 +19,10 @@ pub(in crate::read) struct Blank {
 }
 
 impl Blank {
-    fn is<T: Copy + Into<f32>>(self, pixel: &[T]) -> bool {
-        pixel[..self.classes].iter().all(|&value| value.into() == self.value)
+    pub(super) fn is<T: Copy + Into<f32>>(self, pixel: &[T]) -> bool {
+        // A fold is vectorised, and most pixels show within a few vectors that they are not blank.
+        let is_blank = |some: &[T]| some.iter().fold(true, |all, &value| all & (value.into() == self.value));
+        pixel[..self.classes].chunks(32).all(is_blank)
     }
 }
 

@@ -156,7 +156,8 @@ impl Shards {
             if self.has_checksum && checksum != crc32c::crc32c(&index).to_le_bytes()[..] {
                 return Err(damaged());
             }
-            slot.shard.get_or_init(|| Shard { object: object.into(), index, order: OnceLock::new(), _reservation }.into());
+            slot.shard
+                .get_or_init(|| Shard { object: object.into(), index, order: OnceLock::new(), _reservation }.into());
         }
         Ok(slot.shard.get().cloned())
     }

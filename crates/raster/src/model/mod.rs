@@ -233,7 +233,8 @@ impl Scored {
         // An array that is lent is in memory already.
         let pixels = if self.raster.stored_bytes > 0 { self.shape().pixels().min(PLANES_BYTES_MAX) } else { 0 };
         let planes = (self.cells_bytes(pixels) + 2 * size_of::<u32>() as u64 * pixels).min(PLANES_BYTES_MAX);
-        let own = self.cells_bytes(self.raster.waiting_pixels()).max(planes);
+        let in_strips = if self.raster.block_pixels == 0 { self.raster.cache_bytes() } else { 0 };
+        let own = self.cells_bytes(self.raster.waiting_pixels()).max(planes).max(in_strips);
         own.saturating_add(self.guide.as_ref().map_or(0, guide))
     }
 

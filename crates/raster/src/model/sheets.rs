@@ -304,12 +304,13 @@ fn add_present<S: Simd>(
     let mut planes = [[0; AREA]; SIDE];
     for next in (0..labels).step_by(SIDE) {
         // The last labels overlap those before.
-        let (first, mut any) = (next.min(labels - SIDE), [0; SIDE]);
+        let (first, mut any) = (next.min(labels - SIDE), 0);
         for y in 0..height {
             for pixel in values[y * stride..][..width * labels].chunks_exact(labels) {
-                any.iter_mut().zip(&pixel[first..][..SIDE]).for_each(|(any, value)| *any |= value);
+                any |= u128::from_ne_bytes(*pixel[first..].first_chunk().expect("there are so many labels"));
             }
         }
+        let mut any = any.to_ne_bytes();
         any[..next - first].fill(0);
         if any == [0; SIDE] {
             continue;

@@ -124,7 +124,7 @@ impl Raster {
         for (number, &square) in squares.iter().enumerate() {
             // Most samples end with their first square.
             let ahead = (number + 1 + number.min(AHEAD_MAX)).min(squares.len());
-            squares[fetched.max(number + 1)..ahead].iter().for_each(|&later| image.expect(later));
+            squares[fetched..ahead].iter().for_each(|&later| image.expect(later));
             fetched = ahead;
             for stripe in rects::parts(square, rows, extent.width) {
                 image.read(stripe, &mut pixels)?;

@@ -47,6 +47,8 @@ const FIRST_ORDINARY_HINT: u64 = 1 << 62;
 
 /// A block that was due before one which is missed, and has been so for this long, will probably never be read.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// The same for one that a tile still means to read. A tile reads its blocks in its own order, but it may have been lent.
+const STALE_AFTER_WITH_INTENT: Duration = Duration::from_secs(30);
 
 /// A reader that waits for a disk passes on its signs of life so often.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -454,8 +456,9 @@ impl Queue {
     fn remove_stale(&mut self, missed: u64) -> Vec<Entry> {
         let now = Instant::now();
         let is_stale = |entry: &Entry| {
+            let age_max = if entry.tie.is_some() { STALE_AFTER_WITH_INTENT } else { STALE_AFTER };
             matches!(entry.phase, Phase::Started(_))
-                && entry.due.is_some_and(|(hint, since)| hint < missed && now - since > STALE_AFTER)
+                && entry.due.is_some_and(|(hint, since)| hint < missed && now - since > age_max)
         };
         let stale = Vec::from_iter(self.blocks.iter().filter(|(_, entry)| is_stale(entry)).map(|(&key, _)| key));
         stale.into_iter().filter_map(|key| self.remove(key)).collect()

@@ -15,8 +15,9 @@ use seamline_raster::{Intent, usual_delay};
 const LEAD_DELAYS: u32 = 10;
 const LEAD_MIN: Duration = Duration::from_secs(1);
 
-/// So many more tiles are due, which are all while the pace is not known.
-const LEAD_TILES_MIN: u64 = 24;
+/// So many more tiles are due, and no fewer than so many while the pace is not known.
+const SPARE_TILES: u64 = 8;
+const FIRST_TILES: u64 = 32;
 
 /// A tile that so many later announcements have passed by has probably gone to another node.
 const ANNOUNCED_MAX: u64 = 1 << 14;
@@ -31,7 +32,8 @@ struct Line {
     tiles: BTreeMap<u64, Announced>,
     places: BTreeMap<(Round, TileId), u64>,
     next_place: u64,
-    /// A new tile is due at once if its place is before this.
+    /// The tiles from this place on have been announced since the last tile began. Those before `due_before` are late.
+    new_from: u64,
     due_before: u64,
     /// When tiles have lately begun, which gives the pace.
     beginnings: VecDeque<Instant>,
@@ -44,24 +46,22 @@ struct Announced {
 }
 
 impl Lookahead {
+    /// Nothing is fetched before the next tile begins, since more are usually announced with this one.
     pub fn announce(&self, program: &dyn Program, tile: TileId, round: Round) {
         let intent = Intent::new(|| program.expect(tile, round));
         let mut line = self.0.lock().unwrap();
         let place = line.next_place;
         let replaced = line.remove((round, tile));
         if line.tiles.is_empty() {
-            line.due_before = place + line.lead();
+            line.due_before = place + line.lead().max(FIRST_TILES);
         }
         line.next_place += 1;
         line.places.insert((round, tile), place);
         line.tiles.insert(place, Announced { turn: (round, tile), intent, is_due: false });
         let passed = line.tiles.first_key_value().filter(|&(&first, _)| place - first > ANNOUNCED_MAX);
         let passed = passed.map(|(_, tile)| tile.turn).and_then(|turn| line.remove(turn));
-        let end = line.due_before.max(place);
-        let due = line.make_due(place..end);
         drop(line);
         drop((replaced, passed));
-        due.into_iter().for_each(|(round, tile)| program.expect(tile, round));
     }
 
     /// Makes the tiles after this one due. Gives its intent, which must last until it has run.
@@ -70,11 +70,16 @@ impl Lookahead {
         // Those of the round before may still wait on other threads, but any earlier ones have run elsewhere.
         let past = Vec::from_iter(line.places.range(..(round.saturating_sub(1), TileId(0))).map(|(&turn, _)| turn));
         let _past = Vec::from_iter(past.into_iter().map(|turn| line.remove(turn)));
-        let place = *line.places.get(&(round, tile))?;
-        line.beginnings.push_back(Instant::now());
-        let end = place + 1 + line.lead();
-        line.due_before = line.due_before.max(end);
-        let due = line.make_due(place..end);
+        let new = line.new_from..line.due_before.max(line.new_from);
+        line.new_from = line.next_place;
+        let mut due = Vec::new();
+        if let Some(&place) = line.places.get(&(round, tile)) {
+            line.beginnings.push_back(Instant::now());
+            let end = place + 1 + line.lead();
+            line.due_before = line.due_before.max(end);
+            due = line.make_due(place..end);
+        }
+        due.extend(line.make_due(new));
         let own = line.remove((round, tile));
         drop(line);
         due.into_iter().for_each(|(round, tile)| program.expect(tile, round));
@@ -89,7 +94,7 @@ impl Line {
         while self.beginnings.front().is_some_and(|began| began.elapsed() > time) {
             self.beginnings.pop_front();
         }
-        LEAD_TILES_MIN + self.beginnings.len() as u64
+        SPARE_TILES + self.beginnings.len() as u64
     }
 
     /// Gives those that were not due yet.

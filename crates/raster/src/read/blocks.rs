@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use seamline_io::{Blob, Element, ahead};
-use seamline_model::{InputError, Pixels, Rect};
+use seamline_model::planes::transpose;
+use seamline_model::{InputError, Pixels, Rect, vectorised};
 use seamline_store::{Place, ReadAt};
 
 use super::copies::{self, Origins};
@@ -444,6 +445,23 @@ impl<D: Decoder> Blocks<D> {
                 take(Band { values: &joined, stride: rect.width * size });
             }
         }
+        Ok(())
+    }
+
+    /// Whether its pixels hold many values of 16 bits, which are turned into bands three times as fast as their floats are.
+    pub fn is_worth_turning(&self) -> bool {
+        let layout = self.decoder.layout();
+        !self.decoder.is_by_bands() && layout.element.size() == size_of::<u16>() && layout.bands >= 8
+    }
+
+    /// As [`Blocks::each_band`], for such a raster.
+    pub fn each_band_turned(&self, rect: Rect, take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
+        let (bands, pixels) = (self.decoder.layout().bands, rect.area());
+        let (mut by_pixel, mut by_band) = (vec![0u16; pixels * bands], vec![0u16; pixels * bands]);
+        self.read_stored(rect, bytemuck::cast_slice_mut(&mut by_pixel))?;
+        vectorised!(crate::isa(), S => transpose::<S, u16>((&by_pixel, bands), (&mut by_band, pixels), pixels, bands));
+        let stride = rect.width * size_of::<u16>();
+        by_band.chunks_exact(pixels).for_each(|band| take(Band { values: bytemuck::cast_slice(band), stride }));
         Ok(())
     }
 

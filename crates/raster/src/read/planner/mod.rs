@@ -467,7 +467,65 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use seamline_store::{Object, Place};
+
     use super::*;
+
+    const BLOCK_BYTES: u64 = 40 << 10;
+
+    /// A row of blocks of one pixel, each of which repeats its number.
+    struct Row(Arc<Object>);
+
+    fn block(left: u64) -> Rect {
+        Rect { top: 0, left, height: 1, width: 1 }
+    }
+
+    impl Stored for Row {
+        fn key(&self, block: Rect) -> Key {
+            (u64::MAX - 1, 0, [0, block.left])
+        }
+
+        fn in_raster(&self, block: Rect) -> Option<Rect> {
+            Some(block)
+        }
+
+        fn layers(&self) -> u64 {
+            1
+        }
+
+        fn is_near(&self) -> bool {
+            false
+        }
+
+        fn locate(&self, Rect { left, .. }: Rect) -> Result<Vec<Chunk>, InputError> {
+            Ok(vec![Chunk::Part(self.0.clone(), left * BLOCK_BYTES..(left + 1) * BLOCK_BYTES)])
+        }
+
+        fn stored_beside(&self, Rect { left, .. }: Rect, is_forward: bool) -> Option<Rect> {
+            left.checked_add_signed(if is_forward { 1 } else { -1 }).filter(|&left| left < 8).map(block)
+        }
+
+        fn is_missing(&self, _: Rect) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn a_block_brings_the_neighbours_that_tiles_still_mean_to_read() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, Vec::from_iter((0..8 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
+        let row = Row(Place::Path(file.path().into()).open().unwrap().unwrap().into());
+        let first_byte = |packed: Packed| packed[0].as_ref().unwrap()[0];
+        let taken = |left| take(row.key(block(left))).map(first_byte);
+        let intent = |left| Some(Intent::new(|| foresee(row.key(block(left)).0, block(left))));
+        let mut intents = [0, 1, 2, 3, 4, 5, 7].map(intent);
+
+        assert_eq!([taken(0), taken(2)], [None, None]);
+        assert_eq!(fetch(&row, block(2)).map(first_byte), Ok(2));
+        intents[4] = None;
+        // 0 had been read, the tile of 4 has gone, and nobody wants 6, which ends the run.
+        assert_eq!([0, 1, 3, 4, 5, 6, 7].map(taken), [None, Some(1), Some(3), None, Some(5), None, None]);
+    }
 
     #[test]
     fn a_newcomers_blocks_go_first_but_not_for_ever() {

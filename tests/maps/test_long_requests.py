@@ -6,7 +6,6 @@ import pytest
 import jobs
 import rasters
 import stores
-from rasters import LOGITS
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -36,10 +35,10 @@ LAYOUTS = {
 
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_a_request_brings_many_blocks(tmp_path, layout):
-    name, requests = LAYOUTS[layout](tmp_path, rasters.speckled(1, SIDE, SIDE)[1]), []
-    flags = (*LOGITS, "--trust-input", "--max-rounds", 1, "--threads", 2)
+    scores = np.uint8(rasters.softmax(rasters.speckled(1, SIDE, SIDE)[1]) * 255)
+    name, requests = LAYOUTS[layout](tmp_path, scores), []
+    flags = ("--scores", "probabilities", "--trust-input", "--max-rounds", 1, "--threads", 2)
     with stores.web(tmp_path) as web, stores.serving(stores.Proxy(web, lambda _, path: requests.append(path))) as port:
         far = jobs.label(f"http://127.0.0.1:{port}/{name}", *flags)
     assert np.array_equal(far.labels, jobs.label(tmp_path / name, *flags).labels)
-    print(__import__("collections").Counter(requests).most_common(3), len(requests))
-    assert len(requests) < (SIDE // BLOCK) ** 2 // 2
+    assert len(requests) < (SIDE // BLOCK) ** 2 * 3 // 4

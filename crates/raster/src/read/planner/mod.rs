@@ -50,6 +50,10 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 /// The same for one that a tile still means to read. A tile reads its blocks in its own order, but it may have been lent.
 const STALE_AFTER_WITH_INTENT: Duration = Duration::from_secs(30);
 
+/// A run brings no block that comes after so many bytes of its raster for each byte that is free for early blocks. With a
+/// fixed reach, the far blocks of one run leave no room for the near ones of the next. See journal/one-planner-for-reading.md.
+const REACH: u64 = 5;
+
 /// A reader that waits for a disk passes on its signs of life so often.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -88,14 +92,12 @@ pub(super) trait Stored: Send + Sync {
 /// The parts of the cache that the planner may fill.
 #[derive(Clone, Copy)]
 struct Budget {
-    /// No block is begun beyond this.
-    to_begin: u64,
-    /// Its run may go on to this, so that runs stay long while memory is short.
-    to_join: u64,
-    /// For the blocks among those that are not due yet.
+    /// No block is begun while those that are due take this.
+    due: u64,
+    /// For the blocks that runs bring before they are due.
     early: u64,
-    /// A run brings no block that comes after so many bytes of input. Of those, about a fifth wait at a time.
-    reach: u64,
+    /// For all. A run may exceed the first part, so that runs stay long while memory is short.
+    all: u64,
 }
 
 struct Queue {
@@ -149,7 +151,7 @@ enum Phase {
 impl Budget {
     fn now() -> Budget {
         let limit = cache::limit();
-        Budget { to_begin: limit / 3, to_join: limit / 2, early: limit / 4, reach: limit }
+        Budget { due: limit / 3, early: limit / 3, all: limit / 3 * 2 }
     }
 }
 
@@ -159,7 +161,7 @@ fn queue() -> MutexGuard<'static, Queue> {
 
 /// Says that some blocks of about so many bytes each are due.
 pub(super) fn announce(file: Arc<dyn Stored>, blocks: &[Rect], expected_bytes: u64) {
-    if expected_bytes > Budget::now().to_begin {
+    if expected_bytes > Budget::now().due {
         return;
     }
     let (mut queue, mut dropped) = (queue(), Vec::new());
@@ -197,7 +199,7 @@ pub(super) fn take(key: Key) -> Option<Packed> {
     let Entry { due, phase, .. } = queue.remove(key)?;
     let _dropped = match (&phase, due) {
         (Phase::Waiting { expected_bytes, .. }, Some((hint, _)))
-            if queue.held_bytes.saturating_add(*expected_bytes) > Budget::now().to_begin =>
+            if queue.due_bytes().saturating_add(*expected_bytes) > Budget::now().due =>
         {
             queue.remove_stale(hint)
         }
@@ -309,9 +311,10 @@ fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError
     if file.is_near() {
         return Ok(vec![first]);
     }
-    let budget = Budget::now();
-    let room = budget.to_join.saturating_sub(queue().held_bytes);
-    Ok(runs::around(file, first, [room, budget.reach], |block| queue().distance_to(file, block)))
+    let (budget, held) = (Budget::now(), queue());
+    let limits = [budget.all.saturating_sub(held.held_bytes), REACH * budget.early.saturating_sub(held.early_bytes)];
+    drop(held);
+    Ok(runs::around(file, first, limits, |block| queue().distance_to(file, block)))
 }
 
 /// Starts those blocks of a run that are still wanted and have room, together with a reader's own chunks.
@@ -327,8 +330,8 @@ fn start(
         let (key, bytes) = (file.key(block), bytes_of(&chunks) + CHUNK_OVERHEAD_BYTES * chunks.len() as u64);
         let has_room = match queue.blocks.get(&key).map(|entry| &entry.phase) {
             Some(Phase::Locating) => true,
-            Some(_) => queue.held_bytes + bytes <= budget.to_join,
-            None => queue.held_bytes + bytes <= budget.to_join && queue.early_bytes + bytes <= budget.early,
+            Some(_) => queue.held_bytes + bytes <= budget.all,
+            None => queue.held_bytes + bytes <= budget.all && queue.early_bytes + bytes <= budget.early,
         };
         if !has_room {
             break;
@@ -394,6 +397,10 @@ impl Queue {
         self.clock
     }
 
+    fn due_bytes(&self) -> u64 {
+        self.held_bytes - self.early_bytes
+    }
+
     fn number_hint(&mut self, raster: u64) -> u64 {
         let hints = &mut self.rasters.entry(raster).or_default().hints;
         *hints += 1;
@@ -408,9 +415,9 @@ impl Queue {
         let Phase::Waiting { file, expected_bytes, .. } = &self.blocks[key].phase else {
             unreachable!("only those that wait are in line")
         };
-        let bytes = self.held_bytes.saturating_add(*expected_bytes);
+        let bytes = self.due_bytes().saturating_add(*expected_bytes);
         let counted = if hint < FIRST_ORDINARY_HINT { bytes - bytes / 5 } else { bytes };
-        (!file.is_near() || self.reading_near < self.near_at_once) && counted <= Budget::now().to_begin
+        (!file.is_near() || self.reading_near < self.near_at_once) && counted <= Budget::now().due
     }
 
     /// The pixels that will be read before a block, if it is wanted and has not been started.

@@ -253,7 +253,7 @@ fn remove_intent(intent: u64, parts: &[(u64, Rect)]) {
     for &(raster, rect) in parts {
         queue.rasters.get_mut(&raster).into_iter().for_each(|raster| raster.intents.remove(intent, rect));
     }
-    while let Some(&(_, key)) = queue.tied.range((intent, Key::default())..(intent + 1, Key::default())).next() {
+    for (_, key) in Vec::from_iter(queue.tied.range((intent, Key::default())..(intent + 1, Key::default())).copied()) {
         let entry = queue.remove(key).expect("only entries are tied");
         match entry.tie.and_then(|(rect, _)| queue.tie(key.0, rect)) {
             tie @ Some(_) => queue.insert(key, Entry { tie, ..entry }),

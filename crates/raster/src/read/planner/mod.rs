@@ -151,7 +151,7 @@ enum Phase {
 impl Budget {
     fn now() -> Budget {
         let limit = cache::limit();
-        Budget { due: limit / 3, early: limit / 3, all: limit / 3 * 2 }
+        Budget { due: limit / 3, early: limit / 4, all: limit / 5 * 3 }
     }
 }
 

@@ -12,7 +12,17 @@ The same 180 classes cost up to 15 times as much processor time in one layout as
 | Overlapping files | Wherever the top file had a hole, all files were painted as floats, and once more for each layer beneath a blank. Blocks that overlapped were converted twice | Files are laid from the top down in their own type, and only where pixels are still open. Blocks are cut at the edges of higher files |
 | 16 bits with LZW | The codec had 17%, holes 15%, and turning floats into bands 14% | Our own LZW. Values are turned while they have 16 bits |
 
-RESULTS
+These are the whole job's processor seconds, in single runs of the `quick` profile on an overloaded machine. The digests did not change. The same values in Zarr shards took 8.7 s, nearly all of it in the solver.
+
+| Layout | Before | First changes | With vectors mended, and 16 bits turned | In the codec | Over shards and the codec |
+|---|---|---|---|---|---|
+| Stack, Deflate | 128.8 | 12.7 | 13.7 | 2.6 | 1.2 times |
+| COGs, zstd | 17.4 | 13.7 | 11.9 | 2.1 | 1.1 times |
+| Overlapping COGs off the grid, Deflate | 25.2 | 16.3 | 14.5 | 3.4 | 1.2 times |
+| Overlapping tiles of 16 bits, LZW | 58.7 | 44.8 | 42.0 | 3.8 | 3.4 times |
+| Strips, not compressed | Not run | 17.9, while they were read twice | 7.4 for half the area | 0 | About 1.7 times |
+
+The last column counts the shards' own zstd as the solver's, which flatters it a little.
 
 ## LZW
 

@@ -39,7 +39,22 @@ Tiles run in an order that halves the map again and again. So a row of `w` block
 
 We had guessed that only a fifth of the blocks within reach wait at a time. It is over half. The first version had a fixed reach of four times the room for each of two rasters, which is the worst column.
 
-RESULTS
+## What it gained
+
+Reads for a gigapixel with its guide, and bytes over those stored. Both include the guide's sample of about 140 blocks, which is 220 reads a gigapixel and 0.05 of the bytes at 648 megapixels, and four times that at 163.
+
+| Job | Before | Now |
+|---|---|---|
+| Shards, 5 classes, 648 Mpx, one process with 8 GiB | Not run; 9,300 and 1.14 on another seed | **1,163** and 1.12, with the first version |
+| COGs, the same | Not run; 10,100 and 1.14 on another seed | 2,273 and 1.13. Of those reads, 950 open files |
+| Shards, the same, on four nodes of one thread | 11,428 and 1.37 | 2,856 and 1.48 with a fixed reach; 2,566 and 1.42 with the free room's |
+| COGs on five such nodes | Not run | 5,480 and 1.59 with the first version, which planned with all of a node's tiles. Not run since |
+| Shards, 180 classes, 163 Mpx, 2 GiB, two threads | 10,595 and 1.20 | 2,638 and 1.29, with a third of the cache for early blocks |
+| The same on three threads, with a quarter | Not run | 3,434 and 1.40 |
+| Strips, 180 classes, 2048 x 4096 | A request for each row | 105 requests in all, and 1.13 |
+
+**The goal of 1,200 reads and 1.2 times the bytes is met only by shards in one process.** The clusters' nodes had 160 megapixels each and very uneven speeds, so rims, loans and handed shards weigh far more than in a country's share of 64 gigapixels. No large cluster was run.
+**With 2 GiB, about 0.1 more of the bytes are read than before,** probably because early blocks push out the copies of a rim. We lowered their part of the cache for that, but did not measure it by itself.
 
 ## Why a list of files was read 14 times
 

@@ -78,6 +78,7 @@ A process's first twenty reads are never hedged. An answer that stalls midway st
 
 - **Strips were read 2.2 times.** A raster of strips had asked for no cache, so the planner had room for 135 of a tile's 512 rows. The tile began with the strip over its lower seam and missed it. The planner took the rows above for stale, dropped them, and went on to the next, for ever ahead of its reader. With room for the rows, and 30 s of patience for a block that a tile still means to read, it was 1.13.
 - **The first tiles were due as they were announced,** before the planner knew their neighbours. Now nothing is fetched until the task begins.
+- **A hint opened every file beneath a pixel** if the top one could have holes. With a list that names one file 4,000 times, the longer lead made a job's first task so long that a test of a node's memory failed. A hint now stops at the fourth file.
 - **A sample gave no hint for its first square.** That was 256 requests in a row for strips, which took 28 s, and 180 files opened in a row for a stack, which took 36 s. That is why a stack's dry run never ended.
 
 ## What is left

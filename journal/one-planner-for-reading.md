@@ -78,7 +78,7 @@ A process's first twenty reads are never hedged. An answer that stalls midway st
 
 - **Strips were read 2.2 times.** A raster of strips had asked for no cache, so the planner had room for 135 of a tile's 512 rows. The tile began with the strip over its lower seam and missed it. The planner took the rows above for stale, dropped them, and went on to the next, for ever ahead of its reader. With room for the rows, and 30 s of patience for a block that a tile still means to read, it was 1.13.
 - **The first tiles were due as they were announced,** before the planner knew their neighbours. Now nothing is fetched until the task begins.
-- **A hint opened every file beneath a pixel** if the top one could have holes. With a list that names one file 4,000 times, the longer lead made a job's first task so long that a test of a node's memory failed. A hint now stops at the fourth file.
+- **A test of a node's memory failed,** in which sixteen jobs each name one file 4,000 times. We blamed the hints, which opened all 4,000 files for each tile, and made them stop at the fourth. The test then failed sooner. A running job's list counted against the memory for opening files, and not as the job's, so three such jobs kept everybody out. Probably the test had passed only because the first job was so slow that the others never began. A list that lies in the description is now loaded when the job is opened, and so is admitted with it.
 - **A sample gave no hint for its first square.** That was 256 requests in a row for strips, which took 28 s, and 180 files opened in a row for a stack, which took 36 s. That is why a stack's dry run never ended.
 
 ## What is left
@@ -86,5 +86,6 @@ A process's first twenty reads are never hedged. An answer that stalls midway st
 - **Tiles do not run in the order of strips.** A file in strips is read once only if the scratch space holds half of it decoded, and each node of a cluster reads the whole width. Cutting rows into ranges is no cure: 512 rows of 180 classes across 10,000 columns fill a gigabyte, and make 100,000 requests a gigapixel. The cure is to deal and run tiles by rows. Tiles' numbers are in answers and proofs, so that needs a mapping between shards and tiles in the protocol.
 - **A node is never told that an announced tile was lent.** So on a cluster it plans with only the first half of what it has left, and small shares get short runs.
 - **Opening a GeoTIFF takes four requests,** of which three look for sidecars, on each node that reads it. For files of 6144 pixels that is 200 a gigapixel, and a small job on a stack pays 1,700.
+- **The parts of a larger mosaic's list are still loaded late,** and count against the memory for opening files while their job runs. A few such jobs on a small node could keep others from being opened. This has no test yet.
 - GDAL stores a COG's mask between its blocks. Those are fetched ahead now, but each by itself.
 - The guide's sample reads 130 to 260 blocks before any job.

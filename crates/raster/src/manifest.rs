@@ -170,6 +170,12 @@ impl<T: DeserializeOwned> Parts<T> {
         self.manifest.parts.iter().map(|part| part.at)
     }
 
+    /// The square of its only part, if that takes no request to load.
+    pub fn only_square_at_hand(&self) -> Option<Rect> {
+        let [Part { at: [top, left], content: Content::Inline(_) }] = self.manifest.parts[..] else { return None };
+        Some(Rect { top, left, height: self.manifest.square[0], width: self.manifest.square[1] })
+    }
+
     /// The squares that touch `rect`.
     pub fn squares(&self, rect: Rect) -> impl Iterator<Item = Rect> + use<T> {
         rects::cells(rect, self.manifest.square[0], self.manifest.square[1])

@@ -57,7 +57,7 @@ Our fuzzer passed on 96 fresh cases. Somebody else then compared random rules wi
 
 The cause was not looked for. The leads are that the kernel charges only 2 to 4 caps under a strong smoothing, that a tile with a contact does not turn to the other kernel while its own gap is larger than the loss, and that cells charge a forbidden pair only four edges. The same tester saw 3 of 30 updates of earlier maps under a rule refused as changed input. The two kernels hash their input differently, and only maps without `hashes_terms` are marked as outdated for that. One hash for both kernels would end this.
 
-[A test](patches/rules-on-the-fast-kernel.patch) of 60 classes across seams passes with the switch on.
+A test of 60 classes across seams, in `patches/rules-on-the-fast-kernel.patch`, passes with the switch on.
 
 ## What is left
 - A rule remains a cost, as the manual defines it. Nothing stops a job whose gap is within the tolerance from ending with a contact, and in round 1 two tiles can both leave their hints at one edge.

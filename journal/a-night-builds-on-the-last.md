@@ -14,7 +14,7 @@ Only the last was built. The others fell to argument.
 | Let a cheap second classifier judge the changes | A discriminant does not learn a rare kind of ground, and a perceptron learns any new square by heart |
 | **Train on the changed squares alone, under a prior around last night's weights** | |
 
-**The ledger.** A weights file keeps a count, a digest and a count sketch of eight bytes for each annotated square. These give the exact number of pixels that were added or removed, and a rough number of those that were corrected. Features are known by their files' versions, or else by the digests of 32 squares.
+**The ledger.** A weights file keeps a count, a digest and a count sketch of eight bytes for each annotated square. These give the exact number of pixels that were added or removed, and a rough number of those that were corrected. Features are known by their files' versions, or else by the digests of all squares that were trained on. At first 32 squares stood for those, which [gave wrong answers](bugs/T701-an-edit-between-the-probes.md). The times below are from before that fix.
 
 **The prior** is round, with a ridge of `stiffness x trained pixels / share of the annotations that is new`. The true curvature would let rare kinds of ground move further, but it is not known. So whatever small steps cannot mend starts afresh: a correction or new annotations that the weights miss far more often than usual, unfamiliar ground, and an eighth of all annotations.
 

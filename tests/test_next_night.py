@@ -1,6 +1,7 @@
 """A night that builds on the last holds the map still, unless the annotations ask for more. Large scenes are sampled."""
 
 import json
+import os
 import subprocess
 
 import numpy as np
@@ -85,6 +86,41 @@ def test_other_features_start_afresh(first, tmp_path):
     rasters.write(tmp_path / "scenes/a/features.tif", scene.features[[1, 0, 2]])
     data, *_ = scene.learn("next", scene.annotations, "--weights", first[0].folder / "first.json")
     assert data["warm_start"] is None
+
+
+def test_no_night_reports_the_objective_of_other_data(tmp_path):
+    """T701. One pixel of 36 squares differs, also under the file's old time, or wrong annotations are taken away."""
+    draw = np.random.default_rng(701)
+    truth = np.uint8(draw.integers(0, 2, (2, 280)).repeat(FIELD, 0).repeat(FIELD, 1))[None]
+    features = np.float32(truth + draw.normal(0, 0.1, truth.shape))
+    annotations = np.where(np.arange(truth.shape[2]) < 64, 1 - truth, truth)
+    scene = tmp_path / "scenes/a"
+    scene.mkdir(parents=True)
+
+    def night(*flags):
+        words = "learn", scene.parent, "--labels", 2, "--windows", 0, "-o", tmp_path / "w.json", "--threads", 2
+        process = jobs.run(*words, "--json", *flags)
+        assert process.returncode == 0, process.stderr
+        return json.loads(process.stdout.splitlines()[-1]), "starts afresh" in process.stdout + process.stderr
+
+    rasters.write(scene / "features.tif", features, compress=None)
+    rasters.write(scene / "annotations.tif", annotations)
+    (first, _), old = night(), (scene / "features.tif").stat()
+    warm = "--weights", (tmp_path / "w.json").rename(tmp_path / "first.json"), "--max-rounds"
+    for column in None, *draw.integers(0, truth.shape[2], 2):
+        edited = features.copy()
+        edited[0, 7, column] += column is not None
+        rasters.write(scene / "features.tif", edited, compress=None)
+        for keeps_time in False, True:
+            if keeps_time:
+                os.utime(scene / "features.tif", ns=(old.st_atime_ns, old.st_mtime_ns))
+            assert night(*warm, 1)[1] == (column is not None), (column, keeps_time)
+
+    rasters.write(scene / "features.tif", features)
+    rasters.write(scene / "annotations.tif", np.where(annotations == truth, annotations, np.uint8(UNLABELED)))
+    done, is_fresh = night(*warm, 200)
+    assert (done["status"], done["digest"], is_fresh) == ("converged", first["digest"], False)
+    assert done["objective"] < first["objective"] / 2
 
 
 def test_large_scenes_are_sampled_and_a_kill_changes_no_bit(tmp_path):

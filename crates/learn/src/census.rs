@@ -183,11 +183,9 @@ impl Census {
             scene_pixels: vec![0; scenes.len()],
             ledger: Ledger::default(),
         };
-        // A single mosaic may have a new name every night.
-        let name = |scene: usize| scenes[scene].name().rsplit('/').next().filter(|_| scenes.len() > 1).unwrap_or("");
         let count = |&(scene, strip): &(usize, Rect)| {
             let labels = checked(&*scenes[scene], strip, &allowed_classes)?;
-            let name = Digest::of(b"scene", name(scene).as_bytes()).0[0] as u64;
+            let name = Digest::of(b"scene", name_of(scenes, scene).as_bytes()).0[0] as u64;
             let counted = Square::covering(scene, strip).filter_map(|square| {
                 let seed = mix(name ^ square.place_hash());
                 let (left, width) = square.rect(strip).map(|rect| ((rect.left - strip.left) as usize, rect.width))?;
@@ -262,6 +260,11 @@ impl Census {
         }
         changes
     }
+}
+
+/// What a scene is known by from night to night. A single mosaic may have a new name every night.
+pub(crate) fn name_of(scenes: &[Arc<dyn Scene>], scene: usize) -> &str {
+    scenes[scene].name().rsplit('/').next().filter(|_| scenes.len() > 1).unwrap_or("")
 }
 
 /// Cuts a scene into rectangles that are one square high.

@@ -1,20 +1,10 @@
 //! What a job minimises, apart from where its annotations are. A weights file keeps it, so that a later job can tell
 //! whether those weights are a place to start from.
 
-use std::sync::Arc;
-
+use seamline_model::Label;
 use seamline_model::report::Digest;
-use seamline_model::{InputError, Label, Pixels, Scene};
-use serde::{Deserialize, Serialize};
 
 use crate::LearnConfig;
-use crate::census::{Census, Square};
-use crate::workers::{self, Workers};
-
-/// So many squares are probed.
-const PROBES: usize = 32;
-/// The features count as the same unless more than one probe in so many differs.
-const PROBES_FOR_A_CHANGE: usize = 8;
 
 /// Earlier weights that were learned for the same problem.
 pub struct Warm<W> {
@@ -43,7 +33,10 @@ impl Problem {
             let cost = config.class_cost(label).to_le_bytes();
             (own || !its_groups.is_empty()).then(|| Digest::of(&cost, format!("{own}{its_groups:?}").as_bytes()))
         };
-        Problem { settings: config.objective_digest(), classes: (0..config.labels).map(class).collect() }
+        // Weights that were learned from a sample are no answer to a job that asks for every pixel.
+        let is_sampled = config.sample_of(class_pixels.iter().sum()).is_some();
+        let settings = config.objective_digest().merge(Digest::of(b"is sampled", &[is_sampled.into()]));
+        Problem { settings, classes: (0..config.labels).map(class).collect() }
     }
 
     /// The classes that some annotation allows.
@@ -59,69 +52,4 @@ impl Problem {
         };
         self.classes.iter().zip(numbers).filter_map(numbered).fold(self.settings, Digest::merge)
     }
-}
-
-/// Digests of the pixels in a few annotated squares. They show whether files that have a new version hold other features,
-/// such as another network's scores, and depend neither on the files' format nor on the tiles.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Probes(Vec<Probe>);
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Probe {
-    /// The name of the scene, without its folder.
-    scene: String,
-    square: Square,
-    digest: u64,
-}
-
-impl Probes {
-    /// Reads the squares with the least lots.
-    pub fn take(scenes: &[Arc<dyn Scene>], census: &Census, workers: &dyn Workers) -> Result<Probes, InputError> {
-        let mut squares = census.draw(u64::MAX);
-        squares.sort_unstable_by_key(|square| square.lot());
-        squares.truncate(PROBES);
-        let probe = |&square: &Square| {
-            let scene = &*scenes[square.scene as usize];
-            Ok(Probe { scene: short_name(scene).to_owned(), square, digest: digest_of(scene, square)? })
-        };
-        workers::map(workers, &squares, probe).into_iter().collect::<Result<_, _>>().map(Probes)
-    }
-
-    /// Whether nearly all of those whose scenes are left find the same pixels again.
-    pub fn hold_in(&self, scenes: &[Arc<dyn Scene>], workers: &dyn Workers) -> Result<bool, InputError> {
-        let holds = |probe: &Probe| {
-            let scene = scenes.iter().find(|scene| scenes.len() == 1 || short_name(&***scene) == probe.scene)?;
-            Some(digest_of(&**scene, probe.square).map(|digest| digest == probe.digest))
-        };
-        let held = workers::map(workers, &self.0, holds).into_iter().flatten().collect::<Result<Vec<bool>, _>>()?;
-        Ok(!held.is_empty() && held.iter().filter(|&&holds| !holds).count() * PROBES_FOR_A_CHANGE <= held.len())
-    }
-}
-
-fn short_name(scene: &dyn Scene) -> &str {
-    scene.name().rsplit('/').next().unwrap_or_default()
-}
-
-fn digest_of(scene: &dyn Scene, square: Square) -> Result<u64, InputError> {
-    let Some(rect) = square.rect(scene.extent()) else { return Ok(0) };
-    let mut pixels = Pixels::default();
-    scene.read(rect, &mut pixels)?;
-    Ok(Digest::of(&(scene.guide_bands() as u64).to_le_bytes(), &bytes_of(&pixels)).0[0] as u64)
-}
-
-/// Which pixels have data, and the values of those.
-fn bytes_of(pixels: &Pixels) -> Vec<u8> {
-    let mut bytes: Vec<u8> = pixels.valid.iter().map(|&is_valid| u8::from(is_valid)).collect();
-    let mut values = Vec::with_capacity(pixels.values.len());
-    let row = pixels.values.len() / pixels.valid.len();
-    let mut rest = &pixels.values[..];
-    for run in pixels.valid.chunk_by(|a, b| a == b) {
-        let own = rest.split_off(..run.len() * row).expect("each pixel has its values");
-        if run[0] {
-            // Adding 0 makes -0 into 0, as a file's offset would.
-            values.extend(own.iter().map(|value| (value + 0.0).to_le_bytes()));
-        }
-    }
-    bytes.extend_from_slice(values.as_flattened());
-    bytes
 }

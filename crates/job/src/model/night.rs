@@ -9,11 +9,11 @@
 use std::sync::Arc;
 
 use seamline_learn::{
-    Census, Choice, Earlier, Focus, Gate, LearnConfig, Ledger, Plan, Probes, Problem, Recipe, Warm, Weights,
+    Census, Choice, Earlier, Focus, Footprint, Gate, LearnConfig, Ledger, Plan, Problem, Recipe, Warm, Weights,
 };
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Scene};
-use seamline_raster::Legend;
+use seamline_raster::{FeatureFiles, ImageFile, Legend, Raster};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -49,12 +49,11 @@ pub(super) struct Record {
     /// The digest of the weights that training started from.
     warm_start: Option<String>,
     problem_digest: String,
-    /// Of the files' versions and the way that they are read, if all have a version.
+    /// Of the versions of the features and the guides, and the way that they are read, if all have a version.
     versions_digest: Option<String>,
     /// About how many annotated pixels have changed since training last started afresh.
     changed_pixels: u64,
-    /// Those of that start.
-    probes: Packed<Probes>,
+    footprint: Packed<Footprint>,
     ledger: Packed<Ledger>,
 }
 
@@ -102,36 +101,22 @@ impl Night<'_> {
         let (config, groups, isa) = (self.config, self.legend.members(), seamline_io::chosen_isa()?);
         let in_order: Vec<_> = (0..config.labels).map(Some).collect();
         let last = earlier.map(|(file, origin)| self.last_night(file, origin)).transpose()?.flatten();
-        let versions_digest = self.versions_digest();
         // An edit can keep a file's version, and one of the annotations must not go unseen. So those are always read.
         let census = Census::take(self.opened, config, &groups, &in_order, &self.threads)?;
         let problem = Problem::of(&census.class_pixels, config, &groups);
-        let is_same = |last: &&LastNight| {
-            let has_same_files = versions_digest.is_some() && last.record.versions_digest == versions_digest;
-            has_same_files && last.numbers == in_order && *last.record.ledger == census.ledger
-        };
-        if let Some(last) = last.as_ref().filter(is_same)
-            && let Some(earlier) = last.earlier(&problem, config)
-        {
-            let (plan, focus) = earlier.kept(&groups, &census);
-            let record = Record { warm_start: Some(last.file.digest.clone()), ..last.record.clone() };
-            return Ok(Outset { source: self.source_of(last), plan, focus: Some(focus), gate: earlier.gate, record });
-        }
-
         self.check(&problem)?;
-        let unfiltered = self.source.unfiltered().open_for_learning()?;
-        let record = |warm_start: Option<&LastNight>, changed_pixels, probes| Record {
+        let record = |warm_start: Option<&LastNight>, changed_pixels, footprint: Footprint| Record {
             warm_start: warm_start.map(|last| last.file.digest.clone()),
             problem_digest: problem.digest(&in_order).to_string(),
-            versions_digest: versions_digest.clone(),
+            versions_digest: self.versions_digest(),
             changed_pixels,
-            probes,
+            footprint: footprint.into(),
             ledger: census.ledger.clone().into(),
         };
         let mut warm = None;
         if let Some(last) = &last
             && let Some(Warm { weights, .. }) = last.warm(&problem, config)
-            && last.record.probes.hold_in(&unfiltered, &self.threads)?
+            && self.has_features_of(last)?
         {
             let renumbered = (last.numbers != in_order)
                 .then(|| Census::take(self.opened, config, &groups, &last.numbers, &self.threads));
@@ -142,20 +127,21 @@ impl Night<'_> {
                 if let Some((plan, focus)) =
                     earlier.continued(&scenes, (&census, &changes), config, &groups, &self.threads, isa)?
                 {
-                    let record =
-                        record(Some(last), earlier.changed_pixels + changes.pixels(), last.record.probes.clone());
+                    let footprint =
+                        last.record.footprint.extended((&scenes, &census), (&plan, Some(&focus)), &self.threads)?;
+                    let record = record(Some(last), earlier.changed_pixels + changes.pixels(), footprint);
                     return Ok(Outset { source, plan, focus: Some(focus), gate: earlier.gate, record });
                 }
             }
             warm = (changes.pixels() == 0).then_some(weights);
         }
 
-        let probes = Probes::take(&unfiltered, &census, &self.threads)?;
-        let source = self.source.filtered_if_better(&census, &self.threads)?;
+        let source = self.source.clone().filtered_if_better(&census, &self.threads)?;
         let (scenes, holds_scores) = (source.open_for_learning()?, self.reading.map.scores.is_some());
         let (plan, focus, gate) =
             Plan::survey((&scenes, &census), config, &groups, warm.as_ref(), holds_scores, &self.threads, isa)?;
-        let record = record(last.as_ref().filter(|_| plan.is_warm()), 0, probes.into());
+        let footprint = Footprint::default().extended((&scenes, &census), (&plan, focus.as_ref()), &self.threads)?;
+        let record = record(last.as_ref().filter(|_| plan.is_warm()), 0, footprint);
         Ok(Outset { source, plan, focus, gate, record })
     }
 
@@ -183,11 +169,25 @@ impl Night<'_> {
         if last.file.scores.is_some_and(|it| it.is_filtered) { self.source.clone() } else { self.source.unfiltered() }
     }
 
-    /// An array has no version that shows every change.
+    /// Whether all that last night's weights were learned from is as it was. Unless versions show that, it is read.
+    fn has_features_of(&self, last: &LastNight) -> Result<bool, InputError> {
+        let has_same_versions = self.versions_digest().is_some_and(|it| Some(it) == last.record.versions_digest);
+        if has_same_versions && !self.rasters().flatten().any(Raster::may_hide_an_edit) {
+            return Ok(true);
+        }
+        let (scenes, margin) = (self.source_of(last).open_for_learning()?, last.file.weights.recipe.margin());
+        last.record.footprint.holds_in(&scenes, margin, &self.threads)
+    }
+
+    /// The features and the guides, with `None` for an array, which has no version that shows every change.
+    fn rasters(&self) -> impl Iterator<Item = Option<&Raster>> {
+        self.source.features().flat_map(FeatureFiles::files).map(ImageFile::raster)
+    }
+
     fn versions_digest(&self) -> Option<String> {
-        let all = json!([self.source.name(), self.source.record(), self.legend.codes(), self.reading.map.bands]);
-        let has_versions = self.source.images().all(|image| image.raster().is_some());
-        has_versions.then(|| Digest::of(b"versions", all.to_string().as_bytes()).to_string())
+        let versions: Option<Vec<_>> = self.rasters().map(|it| it.map(|it| (it.name(), it.version()))).collect();
+        let all = json!([self.source.name(), versions?, self.reading.map.bands]);
+        Some(Digest::of(b"versions", all.to_string().as_bytes()).to_string())
     }
 
     /// Refuses scenes that look like a mistake.

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::{About, Form};
 
 /// The keys of a survey's record that depend on the start. The first has the digest of those weights.
-const START_KEYS: [&str; 5] = ["warm_start", "start", "trained_pixels", "changed_pixels", "probes"];
+const START_KEYS: [&str; 5] = ["warm_start", "start", "trained_pixels", "changed_pixels", "footprint"];
 
 impl About {
     /// If it is to be learned from: a hash of all that does not depend on the start, and the digest of a warm one.

@@ -16,10 +16,10 @@ pub enum Focus {
     /// The scenes have more annotations than training needs, and these squares were drawn from them.
     Sample(Squares),
     /// The plan starts from earlier weights, and these squares have changed since. A prior with this `ridge` around
-    /// those weights stands for all the other annotations.
+    /// those weights stands for all the other annotations. If the plan keeps its start, they are only scored.
     #[allow(missing_docs)]
     Changes { squares: Squares, ridge: f32 },
-    /// The plan starts from earlier weights, which had this `objective`, and there is nothing new to learn.
+    /// The plan starts from earlier weights, which had this `objective`, and no annotation has changed.
     #[allow(missing_docs)]
     Nothing { objective: f64 },
 }
@@ -37,6 +37,11 @@ impl Focus {
     /// The annotated pixels that are trained on.
     pub fn pixels(&self) -> u64 {
         self.squares().map_or(0, |squares| crate::classes::total(&squares.class_pixels))
+    }
+
+    /// The squares that the job reads.
+    pub(crate) fn drawn(&self) -> &[Square] {
+        self.squares().map_or(&[], |squares| &squares.all)
     }
 
     pub(super) fn squares(&self) -> Option<&Squares> {

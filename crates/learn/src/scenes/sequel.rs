@@ -72,8 +72,8 @@ impl Record {
 
 impl Earlier {
     /// The plan that keeps these weights, for the scenes of a census.
-    pub fn kept(&self, groups: &[Vec<Label>], census: &Census) -> (Plan, Focus) {
-        let plan = Plan {
+    fn kept(&self, groups: &[Vec<Label>], census: &Census) -> Plan {
+        Plan {
             start: self.weights.clone(),
             choice: self.choice.clone(),
             warm: Some(self.weights.vector()),
@@ -82,8 +82,7 @@ impl Earlier {
             groups: groups.to_vec(),
             class_pixels: census.class_pixels.clone(),
             scene_pixels: census.scene_pixels.clone(),
-        };
-        (plan, Focus::Nothing { objective: self.objective })
+        }
     }
 
     /// The plan that learns from the `changes` since these weights, or `None` if those ask for a fresh start.
@@ -100,6 +99,9 @@ impl Earlier {
             return Ok(None);
         }
         let kept = self.kept(groups, census);
+        if changes.pixels() == 0 {
+            return Ok(Some((kept, Focus::Nothing { objective: self.objective })));
+        }
         let changed = [&changes.added.squares[..], &changes.corrected.squares].concat();
         let allowed_classes = AllowedClasses::new(config.labels, groups);
         let look = |squares: &[Square]| {
@@ -112,7 +114,10 @@ impl Earlier {
         let squares = census::draw(&changed, TRAINED_PIXELS_MAX);
         let (sample, examples) = look(&squares)?;
         if examples.len() == 0 {
-            return Ok(Some(kept));
+            // There is nothing new to learn, but the earlier objective is that of other annotations.
+            let all = census.draw(TRAINED_PIXELS_MAX);
+            let class_pixels = Sample::within(scenes, &all, &allowed_classes, workers)?.counts;
+            return Ok(Some((kept, Focus::Changes { squares: Squares { all, class_pixels }, ridge: 1.0 })));
         }
         // In small scenes the changed squares would be most of those that they are compared with.
         let mut others = census.draw(USUAL_PIXELS);
@@ -141,7 +146,7 @@ impl Earlier {
         let news = (changes.added.pixels + changes.corrected.pixels) as f64 / census.pixels() as f64;
         let ridge = STIFFNESS * Evidence::new(config, groups).examples(&sample.counts) / news;
         usual.append(examples);
-        let plan = Plan { keeps_start: false, shape: LossShape::of(&usual, config.labels, isa), ..kept.0 };
+        let plan = Plan { keeps_start: false, shape: LossShape::of(&usual, config.labels, isa), ..kept };
         let squares = Squares { all: squares, class_pixels: sample.counts };
         Ok(Some((plan, Focus::Changes { squares, ridge: ridge as f32 })))
     }

@@ -34,6 +34,18 @@ A plane-sweep took 1.3 to 1.5 ns, against the prototype's 0.74 on this machine. 
 | 5 classes | 35 | 31 | 20 | 19 | 14 | 6 | 28 | 33 | 11 |
 | 180 classes | 95 | 116 | 37 | 44 | 29 | 48 | 64 | 96 | 18 |
 
+## Timed against 0.5.0
+Release builds of 6020ab01 and bd01ad25 took turns, three times each, on 32 cores of an AMD EPYC with AVX2 and no AVX-512, where we ran nothing else. The command was `benches/real_jobs.py watershed-5 watershed-180 --side 6144 --runs 1 --seed 271491`, with a fresh seed, four threads and the default tile. These are CPU nanoseconds for a pixel with data, for the whole command. They include every change between the two commits, so they are not the gain of bare cells alone.
+
+| Classes | 0.5.0, each run | bd01ad25, each run | Ratio in each turn | Of the medians | Goal |
+|---|---|---|---|---|---|
+| 5 | 196, 199, 199 | 236, 167, 190 | 1.20, 0.84, 0.95 | 0.95 | 0.27 |
+| 180 | 421, 464, 474 | 570, 422, 442 | 1.35, 0.91, 0.93 | 0.95 | 0.45 |
+
+**This shows no gain.** The ranges overlap, and the newer program's first run was the slowest of all. During its first two turns the virtual cores waited 23 s each time for the host's, against at most 1.3 s in the other four. We do not know how much of that fell on these jobs, and its second turn was its fastest. Both programs took six rounds, to gaps of 0.049% and 0.072%.
+
+**The newer program reads its local input once more:** 2.5 and 2.4 times the stored bytes, against 1.5 and 1.4, in every run. The likely cause is c810b039, since which a submission hashes up to 1 GiB of its files. That would cost small jobs like these, and hardly a country. We did not time that commit by itself.
+
 ## What failed
 - **The first build with bare cells was no faster.** They are the cheap cells, and three of our own loops had become scalar. A choice between two arrays' elements becomes a choice between their addresses. An array of vectors that is iterated by value goes through the stack, with stalls. And a loop of 32 doubles is unrolled before it is vectorised. We first blamed cache misses. Read the assembly before believing a profile.
 - **No forward pass before the proof,** except at seams and ties: 30 rounds and 14,000 ns with 180 classes, and with five it had not ended after ten minutes. The exact pass takes its lean from forward messages, and flows have the other sign.

@@ -6,7 +6,7 @@
 Every block cost a request of its own, in shards and COGs too: 9,300 for a gigapixel with a guide. A store allows 5,500 a second, so 8 terapixels took three hours on any fleet. At the prices of [the yardstick](a-yardstick-for-reading.md), **a request costs as much as 64 ms of a core**, in which a core receives some 60 MB.
 Strips had no hints at all, and were fetched one after the other. Each fetch held a thread, of which a process had 128.
 
-All runs below are single runs of the `quick` profile against the release of 5b98322a, with the store at 100 ms and 2 s for one request in a hundred. **The machine was overloaded two to five times, so no wall time means anything.** The counts depend on timing too, but far less. All digests agreed.
+Except in "Timed against 0.5.0", all runs below are single runs of the `quick` profile against the release of 5b98322a, with the store at 100 ms and 2 s for one request in a hundred. **The machine was overloaded two to five times, so no wall time means anything.** The counts depend on timing too, but far less. All digests agreed.
 
 ## The design
 
@@ -55,6 +55,26 @@ Reads for a gigapixel with its guide, and bytes over those stored. Both include 
 
 **The goal of 1,200 reads and 1.2 times the bytes is met only by shards in one process.** The clusters' nodes had 160 megapixels each and very uneven speeds, so rims, loans and handed shards weigh far more than in a country's share of 64 gigapixels. No large cluster was run.
 **With 2 GiB, about 0.1 more of the bytes are read than before,** probably because early blocks push out the copies of a rim. We lowered their part of the cache for that, but did not measure it by itself.
+
+## Timed against 0.5.0
+
+Release builds of 6020ab01 and bd01ad25 took turns, three times each, on 32 cores of an AMD EPYC with AVX2 and no AVX-512. The command was `benches/layouts.py DIR LAYOUTS --classes N --size SIDExSIDE --seed 271491 --no-disk`, with a fresh seed, four threads and 4 GiB. The store took 100 ms, and 2 s for one request in a hundred.
+Four such commands ran at once, one for each size, each with its own store, and we ran nothing else. The figures include every change between the two commits. Each cell has all three runs in their order, with 0.5.0 before the arrow.
+
+| Job | Reads a Gpx | Cents a Gpx | Seconds | Bytes over stored |
+|---|---|---|---|---|
+| 5 classes, side 16384, 163 Mpx: `shards` | 10,013, 10,160, 10,031 → 1,455, 1,504, 1,510 | 0.55, 0.57, 0.55 → 0.22, 0.21, 0.20 | 23.8, 26.4, 23.8 → 14.5, 13.9, 12.8 | 1.22, 1.24, 1.22 → 1.28, 1.24, 1.29 |
+| `cogs` | 15,158, 15,010, 14,795 → 3,070, 3,100, 3,082 | 0.79, 0.78, 0.77 → 0.27, 0.29, 0.26 | 38.6, 34.5, 33.3 → 19.2, 17.5, 17.4 | 1.24, 1.24, 1.22 → 1.23, 1.22, 1.26 |
+| 5 classes, side 6144, 23.7 Mpx: `strips` | 14,331, 14,331, 14,331 → 1,902, 1,945, 1,945 | 0.76, 0.78, 0.79 → 0.27, 0.28, 0.26 | 37.4, 36.0, 36.5 → 3.2, 3.3, 2.9 | 1.09 in all |
+| `stack` | 43,501, 40,457, 41,810 → 7,905, 8,370, 8,286 | 2.02, 1.87, 1.95 → 0.48, 0.55, 0.47 | 20.6, 17.3, 18.2 → 6.7, 9.7, 11.6 | 1.49, 1.39, 1.45 → 1.45, 1.42, 1.48 |
+| 180 classes, side 4096, 10.8 Mpx: `shards` | 16,909, 16,539, 16,909 → 3,881, 3,788, 3,696 | 1.12, 1.13, 1.14 → 0.64, 0.57, 0.55 | 6.7, 6.4, 6.8 → 3.3, 2.9, 2.8 | 1.42, 1.39, 1.42 → 1.47, 1.46, 1.45 |
+| `cogs` | 24,670, 24,670, 24,670 → 9,425, 9,702, 9,425 | 1.66, 1.70, 1.65 → 0.89, 0.98, 0.88 | 12.2, 12.5, 12.1 → 7.3, 6.0, 5.6 | 1.35, 1.35, 1.35 → 1.45, 1.34, 1.31 |
+| 180 classes, side 2048, 2.6 Mpx: `stack` | 740,556, 740,556, 740,556 → 664,067, 663,680, 663,680 | 32.9, 33.4, 33.3 → 27.9, 27.7, 27.7 | 56.3, 56.9, 57.9 → 7.5, 7.2, 7.2 | 1.99, 1.99, 1.99 → 2.00, 2.01, 1.99 |
+
+The cents count processor time and requests, without idle cores. The sizes are small, so a job's fixed requests swell every figure for a gigapixel. Strips with 180 classes were not run. During the newer program's first two turns the virtual cores waited 23 s each time for the host's, against at most 1.3 s in the other four.
+
+**Every job is faster and cheaper in every run, but none meets the goal of 1,200 reads at these sizes, and only strips stay under 1.2 times the bytes.** Shards read up to 0.07 more of their bytes than before. The stack of 180 files saves only a tenth of its requests: 1,718 remain, probably nearly all for opening its files.
+Each program gave one digest for a size, in all its layouts and runs. The two programs' digests are the same at the sides 2048 and 6144, and differ at 4096 and 16384. Answers may change with a release, and we did not trace which change did it.
 
 ## Why a list of files was read 14 times
 

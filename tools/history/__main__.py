@@ -35,7 +35,7 @@ def record(options):
 
 
 def models(options):
-    for work in catalogue(options.seed, options.side):
+    for work in catalogue(options.seed, options.side, options.program):
         work.model(options.shared, options.program)
 
 

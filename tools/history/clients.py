@@ -55,7 +55,7 @@ class Recorder:
     def __init__(self, path, nodes, credentials, program, seed, side=192, clients=30, pace=0.1, works=6, shared=None, outputs=None, outputs_url=None, **layout):
         self.wire, self.nodes, self.pace, self.draw = Wire(path, credentials), nodes, pace, random.Random(seed)
         self.program, self.scratch = Program(program, self.wire, nodes), tempfile.TemporaryDirectory()
-        self.models = {work: work.model(shared or self.scratch.name, program) for work in catalogue(seed, side, works)}
+        self.models = {work: work.model(shared or self.scratch.name, program) for work in catalogue(seed, side, program, works)}
         self.menu = [(work, way) for work in self.models for way in work.ways() if shared or way != "shared"]
         self.unfinished = {work.kind(way) for work, way in self.menu}
         self.suffix, self.keys = os.urandom(3).hex(), collections.defaultdict(itertools.count)

@@ -4,6 +4,9 @@ import math
 import random
 import struct
 import subprocess
+import tempfile
+import zipfile
+from pathlib import Path
 
 LABELS = 4
 CODES = {"<i2": "h", "<f4": "f", "|u1": "B"}
@@ -84,6 +87,18 @@ def uai(work, path, _):
 
 def chunks(work, path, program):
     subprocess.run([program, "export", parcels(work), f"--tile={work.tile**2}", "-o", path], check=True, capture_output=True)
+
+
+def annotated_classes(work, program) -> set[int]:
+    """Those of a graph of parcels. They are read from its files, so that a wrong refusal by the program still shows."""
+    found: set[int] = set()
+    with tempfile.TemporaryDirectory() as scratch:
+        chunks(work, Path(scratch, "graph"), program)
+        for path in Path(scratch, "graph").glob("*.npz"):
+            with zipfile.ZipFile(path) as chunk:
+                data = chunk.read("annotations.npy")
+            found.update(code for (code,) in struct.iter_unpack("<i", data[10 + struct.unpack_from("<H", data, 8)[0] :]))
+    return found & set(range(LABELS))
 
 
 NAMED = {"mosaic": mosaic, "scenes": scenes, "parcels": parcels}

@@ -75,7 +75,7 @@ class Work(NamedTuple):
         return str(path)
 
 
-def catalogue(seed, side, count=6):
+def catalogue(seed, side, program, count=6):
     """For each goal and source, jobs of up to `side` pixels each way. `count` mosaics are labeled, and fewer of the rest."""
     works = []
     for goal, sources in SOURCES.items():
@@ -86,7 +86,11 @@ def catalogue(seed, side, count=6):
             longest = 8 if goal == "marginals" and source in models.GRAPHS else 30
             for variant in range(1, variants + 1):
                 extent = draw(most // 2, most), draw(most // 2, most), max(draw(most // 8, most // 4), 4)
-                works.append(Work(goal, source, draw(1, 10**6), *extent, 2 + longest * variant // variants))
+                work = Work(goal, source, draw(1, 10**6), *extent, 2 + longest * variant // variants)
+                # With one class there is nothing to learn, and the job is rightly refused.
+                while (goal, work.form()) == ("learn", "graph") and len(models.annotated_classes(work, program)) < 2:
+                    work = work._replace(seed=draw(1, 10**6))
+                works.append(work)
     # A graph of one tile that is too wide to be solved exactly, whose marginals gain momentum from round 16.
     return works + [Work("marginals", "uai", seed, 14, 14, 14, 24)] * (count >= 6)
 

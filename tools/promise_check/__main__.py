@@ -72,6 +72,9 @@ cli.add_argument("--faults", type=more_faults.kinds_named, help=f"kinds, or the 
 cli.add_argument("--nodes", type=int, default=7, help="with --faults: 5 or more; `power` and `voters` also work with 3 or 4")
 cli.add_argument("--workers", action="store_true", help=f"with --faults: add {fleet.WORKERS} workers, which the groups `workers` and `fleet` strike")
 cli.add_argument("--store", action="store_true", help="with --faults: the cluster keeps what is saved in a real S3 server")
+# Off by default, since its large job takes the cores from hundreds of small ones. Turn it on, with a store, to have
+# shards leave memory. See journal/the-promise-checks.md.
+cli.add_argument("--worker-memory", metavar="SIZE", help="with --workers: give them only so much, such as 128MiB, and add a job that outgrows it")
 cli.add_argument("--patient", action="store_true", help="after every fault, wait until each job has moved on")
 cli.add_argument("--without-fsync", action="store_true", help="the control: nodes do not sync their shards' logs, so with --faults power_cut_of_all the check must fail")
 # Off by default, since it needs a build of that release, and a minute more. Turn it on before a release that changes a

@@ -54,7 +54,7 @@ int fdatasync(int file) { return fsync(file); }
 class Clients(Recorder):
     """The project's clients, and some more: long uploaded jobs that every fault meets, and a watch on each node's door."""
 
-    def __init__(self, cluster, seed, shared, more_loops, has_store):
+    def __init__(self, cluster, seed, shared, more_loops, has_store, has_small_workers=False):
         super().__init__(cluster.folder / "record.jsonl", cluster.nodes, cluster.credentials, cluster.program, seed, side=64,
                          clients=2 * len(cluster.nodes) + 17, pace=0.15, shared=cluster.models, outputs=cluster.outputs,
                          workers=cluster.nodes[cluster.cores :], has_store=has_store)
@@ -68,7 +68,8 @@ class Clients(Recorder):
         self.loops += [*self.errands.loops, self.publish_to_the_store, self.label_from_the_store, self.interrupt]
         self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy, self.haunt]
         self.loops += [self.fetch_an_old_result, *privacy.Neighbours(self).loops, *more_loops]
-        self.loops += [surveys.Surveyor(self, cluster.models, shared.store, seed).label]
+        surveyor = surveys.Surveyor(self, cluster.models, shared.store, seed)
+        self.loops += [surveyor.label, *[surveyor.label_finely] * has_small_workers]
         # Moto's server is too slow for so many chunks.
         self.loops += [placing.Placer(self, cluster.models, shared.store).publish] if has_store else []
         self.loops += [reviewers.Reviewers(self, cluster.models, shared.store, seed).review] * 2
@@ -548,6 +549,8 @@ def record(options, folder):
         read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
     store = bucket.Bucket(folder)
     cluster = sandbox.Cluster(folder, options.nodes, options.upgrade_from or jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder), fleet.WORKERS * options.workers)
+    for worker in cluster.machines[cluster.cores :] if options.worker_memory else ():
+        worker.command = [f"--memory={options.worker_memory}" if str(word).startswith("--memory=") else word for word in worker.command]
     shared = SharedFolders(cluster, read_faults, store)
     with store.serving(cluster.scratch / "store" if options.store else None), tap.listening(folder), cluster:
         print("A power cut kept a synced write, and lost two that were not synced.", flush=True)
@@ -559,7 +562,7 @@ def record(options, folder):
             if not has_come_back:
                 cluster.do("recover", [0])
                 assert cluster.wait(cluster.is_whole, COMEBACK_SECONDS), f"the upgraded cluster does not start: {cluster.survey()}"
-        clients = Clients(cluster, options.seed, shared, [legacy.ask_any] if legacy else [], options.store)
+        clients = Clients(cluster, options.seed, shared, [legacy.ask_any] if legacy else [], options.store, bool(options.worker_memory))
         if legacy:
             legacy.hand_over(clients, has_come_back)
         saboteur = Saboteur(cluster, clients, shared)

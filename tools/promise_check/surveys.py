@@ -19,8 +19,11 @@ from history.work import Reference
 
 from . import bucket, errands
 
-OPTIONS = ("--scores=probabilities", "--smoothing=2", "--tile=64", "--max-rounds=12")
-VARIANTS = ((), ("--min-area=200",))
+OPTIONS = ("--scores=probabilities", "--smoothing=2")
+USUAL = ("--tile=64", "--max-rounds=12")
+VARIANTS = (USUAL, (*USUAL, "--min-area=200"))
+# So many tiles that they do not fit in the memory of small workers.
+FINE = ("--tile=8", "--max-rounds=3")
 
 
 def write_survey(path: Path, seed: int) -> Path:
@@ -50,8 +53,14 @@ class Surveyor:
         self.ways = [path], [path, "--upload"], [store.upload(path)]
 
     def label(self) -> None:
-        clients, out = self.clients, Path(self.clients.scratch.name, "survey.tif")
-        began, way, variant = clients.wire.now(), clients.draw.choice(self.ways), clients.draw.choice(VARIANTS)
+        self.label_as(self.clients.draw.choice(VARIANTS), "survey.tif")
+
+    def label_finely(self) -> None:
+        self.label_as(FINE, "fine-survey.tif")
+
+    def label_as(self, variant: tuple[str, ...], name: str) -> None:
+        clients, out = self.clients, Path(self.clients.scratch.name, name)
+        began, way = clients.wire.now(), clients.draw.choice(self.ways)
         outcome = outcome_of(clients, "label", *way, *OPTIONS, *variant, "-o", out)
         file = fingerprint(rasters.read(out).tobytes()) if outcome["code"] == 0 else None
         clients.wire.write(

@@ -31,6 +31,9 @@ def check(folder, show):
     silences = [silence for _, silence in strict.long_silences(record)]
     lines.append(f"streams: {len(record.of('timed stream'))} timed by the tap, with {len(silences)} silences of over a second, "
                  f"of which the machine's own stalls explain {sum(each['seconds'] - each['stalled'] <= strict.LINE_SECONDS for each in silences)}")
+    if record.has_store:
+        reloads = sum(log.read_bytes().count(b"shards are reloaded from the store") for log in folder.glob("logs/*"))
+        lines.append(f"memory: {reloads} times a node began to reload the shards of a job")
     for name in (promise.__name__ for promise in chosen):
         found = [(strict.fault_at(record, entries), complaint, entries) for complaint, *entries in broken.get(name, [])]
         lines.append(f"{name}: BROKEN {len(found)} times, at {dict(collections.Counter(fault for fault, *_ in found))}" if found else f"{name}: holds")

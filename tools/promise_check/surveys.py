@@ -21,9 +21,13 @@ from . import bucket, errands
 
 OPTIONS = ("--scores=probabilities", "--smoothing=2")
 USUAL = ("--tile=64", "--max-rounds=12")
-VARIANTS = (USUAL, (*USUAL, "--min-area=200"))
+VARIANTS = ((), ("--min-area=200",))
 # So many tiles that they do not fit in the memory of small workers.
 FINE = ("--tile=8", "--max-rounds=3")
+
+
+def options_of(variant: tuple[str, ...]) -> tuple[str, ...]:
+    return *OPTIONS, *(() if variant == FINE else USUAL), *variant
 
 
 def write_survey(path: Path, seed: int) -> Path:
@@ -61,7 +65,7 @@ class Surveyor:
     def label_as(self, variant: tuple[str, ...], name: str) -> None:
         clients, out = self.clients, Path(self.clients.scratch.name, name)
         began, way = clients.wire.now(), clients.draw.choice(self.ways)
-        outcome = outcome_of(clients, "label", *way, *OPTIONS, *variant, "-o", out)
+        outcome = outcome_of(clients, "label", *way, *options_of(variant), "-o", out)
         file = fingerprint(rasters.read(out).tobytes()) if outcome["code"] == 0 else None
         clients.wire.write(
             "survey", began, seed=self.seed, way=list(map(str, way)), variant=variant, file=file, **outcome
@@ -73,7 +77,7 @@ class Surveyor:
 def alone(program: Path, seed: int, *variant: str) -> tuple[Entry, str]:
     with tempfile.TemporaryDirectory() as scratch:
         model, out = write_survey(Path(scratch, "survey.zarr"), seed), Path(scratch, "survey.tif")
-        command = [program, "label", model, *OPTIONS, *variant, "--threads=1", "--json", "-o", out]
+        command = [program, "label", model, *options_of(variant), "--threads=1", "--json", "-o", out]
         done = json.loads(subprocess.run(command, capture_output=True, check=True).stdout.splitlines()[-1])
         return essence(done), fingerprint(rasters.read(out).tobytes())
 

@@ -167,7 +167,9 @@ class Recorder:
             return attempts[-1]
 
         with ThreadPoolExecutor() as twins:
-            entry, *_ = twins.map(self.retry, [submit] * self.draw.choice([1, 2]))
+            answers = list(twins.map(self.retry, [submit] * self.draw.choice([1, 2])))
+        # One may be refused for lack of room, and the other be confirmed later.
+        entry = max(answers, key=lambda answer: answer["status"] == 200)
         if entry["status"] != 200:
             return
         job = entry["reply"]["job"]

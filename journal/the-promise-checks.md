@@ -155,7 +155,19 @@ Each was one cluster on a fresh seed, beside builds and the whole suite, at a lo
 The runs of 2b2cd067 had the code of that commit from just before it was rebased. The sums of large Zarrs and the one form of scores came later, and are first in the run of 87b68db4.
 
 All the breaches of the third run are refusals of one model, `learn-chunks-883885-9-16-4-17`. The check had drawn a graph in which only one class is annotated, and 0.5.0 refuses it too. A client repeated that command for the rest of the run, so the load was not the usual one.
-**The check is not mended yet:** `catalogue` in `tools/history/work.py` must draw again when a graph to learn from has only one class.
+The check now draws again when a graph to learn from has only one class. It reads that from the graph's files and does not ask `learn`, so a wrong refusal would still show.
+
+### With shards that leave memory
+
+The usual jobs are too small to be evicted. `--worker-memory 128MiB` shrinks the workers, and adds a client that labels the survey in 18,419 tiles of 8 pixels. The verdict counts how often a node began to reload a job's shards. These runs had three core nodes, four such workers and a store, and drew their faults from `workers`, `fleet`, `store`, `troubled_store`, `kill` and `empty_disk`. None was repeated.
+
+| Commit | Seed | Seconds | Faults | Jobs | Requests | Reloads | Breaches |
+|---|---|---|---|---|---|---|---|
+| 528c13e8, with a draft of the tree of proofs | 138320 | 413 | 9 | 572 | 22,334 | 167 | **[T703](bugs/T703-a-full-worker-and-the-room-for-records.md): 42 submissions, two rivals, two updates and a survey were refused.** One job seemed lost, through the check's own fault |
+
+That job had been submitted twice at once. The first request got T703's refusal, so its client left, and did not see that the second was confirmed. The job ended 11 s later, but nobody asked for it. The client now follows whichever is confirmed.
+
+`nodes_keep_to_their_memory` still holds the small workers only to the core nodes' 1 GiB.
 
 ## The runs at 5c4912d3
 

@@ -164,8 +164,9 @@ The usual jobs are too small to be evicted. `--worker-memory 128MiB` shrinks the
 | Commit | Seed | Seconds | Faults | Jobs | Requests | Reloads | Breaches |
 |---|---|---|---|---|---|---|---|
 | 528c13e8, with a draft of the tree of proofs | 138320 | 413 | 9 | 572 | 22,334 | 167 | **[T703](bugs/T703-a-full-worker-and-the-room-for-records.md): 42 submissions, two rivals, two updates and a survey were refused.** One job seemed lost, through the check's own fault |
+| 528c13e8, with a draft of the planner of reads | 908379 | 437 | 10 | 642 | 28,566 | 150 | **T703: 40 submissions and three updates were refused** |
 
-That job had been submitted twice at once. The first request got T703's refusal, so its client left, and did not see that the second was confirmed. The job ended 11 s later, but nobody asked for it. The client now follows whichever is confirmed.
+The job that seemed lost had been submitted twice at once. The first request got T703's refusal, so its client left, and did not see that the second was confirmed. The job ended 11 s later, but nobody asked for it. The client now follows whichever is confirmed.
 
 `nodes_keep_to_their_memory` still holds the small workers only to the core nodes' 1 GiB.
 

@@ -55,7 +55,10 @@ class Legacy:
         for name in (USER, LEAVER):
             self.insist("enrol", "operator", "POST", "users", {"key": name, "name": name}, name=name)
         self.insist("revoke", "operator", "DELETE", f"users/{LEAVER}")
-        ended = [self.submit(work, lambda status: status["state"] in ENDS) for work in catalogue(self.seed, 40, self.cluster.program, 1)]
+        ended = [
+            self.submit(work, lambda status: status["state"] in ENDS)
+            for work in catalogue(self.seed, 40, self.cluster.program, 1)
+        ]
         self.insist("forget", USER, "DELETE", f"jobs/{ended[0]}")
         endless = Work("label", "arrays", self.seed, 48, 48, 16, 50_000)
         cancelled, unfinished = (self.submit(endless, lambda status: status["saved_round"] > 2) for _ in range(2))

@@ -12,6 +12,7 @@ Somebody who wrote none of this code read it, and then ran the real program on r
 | T702: earlier maps with `never_beside` could not be updated, and a new default for `--tile` refused the update of every large one with few classes | Each case also updated the earlier program's map | The same, and the default was taken back |
 | [T703](bugs/T703-a-full-worker-and-the-room-for-records.md): one full worker has new jobs refused | The check of the promises, with small workers. It is older than the eviction | Open |
 | [T704](bugs/T704-advice-for-a-change-that-was-not-named.md): useless advice after `--changed` | Histories in which the user's word was false | Open |
+| [T705](bugs/T705-the-checker-and-a-table-with-fractions.md): `tools/check.py` drops a table's fractions | A second batch of random tables, on the merged program | Open |
 
 ## What held
 
@@ -27,6 +28,8 @@ Somebody who wrote none of this code read it, and then ran the real program on r
 | Polygons, `--simplify`, `diff`, zones and sheets | 30 maps, with rotated and mirrored grids and noise at the pieces' corners | GDAL's rasterising, and GEOS's checks of a coverage |
 | Areas from the index | Three formats after an update, a restore, a merge and an edit | The pixels |
 | `predict` in shards | Eight histories of edits and stopped runs | A fresh store without shards |
+
+A smaller batch of the layouts, rules, histories, tables and learned scores was then run on fresh seeds at bd01ad25, with all changes merged. It found only T705.
 
 **Wrong guesses.** Four updates seemed to accept an edited map. Our edit had written the values that were there. And 65535 seemed to be counted as 255, which NumPy had done to our input.
 

@@ -7,7 +7,7 @@ Somebody who wrote none of this code read it, and then ran the real program on r
 
 | Bug | How | State |
 |---|---|---|
-| T701: a warm start missed an edit of the features, and reported `converged` with an objective of 0.00063 where the true one was 0.016 | The manual said "going by a sample", so we made the edit smaller until the sample missed it: 50 x 60 pixels of two scenes of 320 x 320 | T701_STATE |
+| [T701](bugs/T701-an-edit-between-the-probes.md): a warm start missed an edit of the features, and reported `converged` with an objective of 0.00063 where the true one was 0.016 | The manual said "going by a sample", so we made the edit smaller until the sample missed it: 50 x 60 pixels of two scenes of 320 x 320 | Fixed. The same edit now starts afresh, with a warning |
 | T702: `never_beside` on the fast kernel stalled at a gap of 78%, or stood at 414% after twelve rounds, where the earlier kernel had 0.009% and 0.11% | Random legends on small rasters, beside the earlier program. Every certificate was right, so only the comparison showed it | That part is switched off |
 | T702: earlier maps with `never_beside` could not be updated, and a new default for `--tile` refused the update of every large one with few classes | Each case also updated the earlier program's map | The same, and the default was taken back |
 | [T703](bugs/T703-a-full-worker-and-the-room-for-records.md): one full worker has new jobs refused | The check of the promises, with small workers. It is older than the eviction | Open |

@@ -165,8 +165,11 @@ The usual jobs are too small to be evicted. `--worker-memory 128MiB` shrinks the
 |---|---|---|---|---|---|---|---|
 | 528c13e8, with a draft of the tree of proofs | 138320 | 413 | 9 | 572 | 22,334 | 167 | **[T703](bugs/T703-a-full-worker-and-the-room-for-records.md): 42 submissions, two rivals, two updates and a survey were refused.** One job seemed lost, through the check's own fault |
 | 528c13e8, with a draft of the planner of reads | 908379 | 437 | 10 | 642 | 28,566 | 150 | **T703: 40 submissions and three updates were refused** |
+| bd01ad25 | 617173 | 434 | 10 | 1,021 | 35,662 | 274 | **Four submissions, two surveys and two updates were refused** in the last minute, when the records had reached 30.3 MiB |
 
 The job that seemed lost had been submitted twice at once. The first request got T703's refusal, so its client left, and did not see that the second was confirmed. The job ended 11 s later, but nobody asked for it. The client now follows whichever is confirmed.
+
+No run showed a wrong bit or lost anything. The third run's refusals all name the same 30.3 MiB, so they look like [the documented room](../docs/cluster.md#the-room-for-records) of a node of 128 MiB, and not like T703. A longer run needs larger workers, or clients that forget more. That run came before the fix of [T701](bugs/T701-an-edit-between-the-probes.md), which changes only learning.
 
 `nodes_keep_to_their_memory` still holds the small workers only to the core nodes' 1 GiB.
 

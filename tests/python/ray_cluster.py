@@ -46,8 +46,7 @@ class RayCluster:
         return bool(select.select([self.dead_end], [], [], 0)[0])
 
     def up(self, machines):
-        # The head listens on every address. Lower ports are those of other tests' clusters, and higher ones the kernel's.
-        self.port = random.SystemRandom().randrange(17_000, 32_000)
+        self.port = port_for_a_head()
         self.start(0, "--head", f"--port={self.port}", "--include-dashboard=false", f"--temp-dir={self.scratch.name}")
         for machine in range(1, machines):
             self.join(machine)
@@ -83,6 +82,15 @@ class RayCluster:
     def down(self):
         ray.shutdown()
         self.kill(*self.machines)
+
+
+def port_for_a_head():
+    """One that is free on every address, as the head needs it. Lower ports are those of other tests' clusters, and higher ones the kernel's."""
+    for port in random.SystemRandom().sample(range(17_000, 32_000), 100):
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("", port))
+            return port
+    raise AssertionError("no port is free")
 
 
 def live_processes():

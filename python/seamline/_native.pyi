@@ -9,7 +9,7 @@ _Tracing = tuple[object, Sequence[float], int, float | None]
 
 __all__ = [
     "Call", "Chunk", "Spares", "Cluster", "File", "Folder", "Loan", "NewFile", "Pieces", "Places", "Reader", "__version__",
-    "arguments_of", "array_axes", "array_coding", "array_georeference", "band_places", "classes", "covered_pixels", "crc32c", "create_credentials", "decompress", "georeference",
+    "arguments_of", "array_axes", "array_coding", "array_georeference", "band_places", "class_counts", "classes", "covered_pixels", "crc32c", "create_credentials", "decompress", "georeference",
     "evaluate", "is_current", "main", "read_text", "run", "save_raster", "copy_with_sidecars", "read_legend",
 ]
 __version__: str

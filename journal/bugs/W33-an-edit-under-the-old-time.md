@@ -41,6 +41,17 @@ The opening only marks the job whose hash differs, and does not fail. Otherwise 
 | To call it an edit if the inode, the mode, the owner and the links are all unchanged | `chmod -R` moves the change time of files that have that mode already, and would end a long job |
 | To hash again, at the end, the tiles whose files are in doubt, and compare with their `input_hash` | It has no limit of size, and is the way to go on. But it would have to be written for labels, marginals, graphs and learning in turn, and inside the commit of an output |
 
-**What is left.** Beyond those limits, a file that is edited in this way before a worker opens it is read as it is then. A tile that was read before the edit and wakes after it still ends the job by its own hash, and the next update reads the file. A repeat that uploads what the first request read in place, or the reverse, is refused after a `chmod`.
+**Beyond those limits** nothing says what a file's bytes were, and such an edit was missed. Now the doubt itself decides (`io::blob::unhashed`): a job ends when one of its files is opened with a change time that has moved since the submission.
+
+| Case | How it is told |
+|---|---|
+| Up to 2,048 files | The spec has each one's inode and change time, so no clock matters |
+| More files, or a node's own copy | The change time is later than the submission, and the modification time is not |
+| Whose file it is | The job's names are collected only when a file is in doubt, so another job's files end nothing |
+| Under `--state` | The log of reads is compared, so the bytes that were really read decide, and a `chmod` does no harm |
+
+This takes the second option of the table above, and its price: a `chmod -R` can end a long job on a cluster. A file that is open already is spared, since inotify tells. We chose it because a lost job can be run again, and a wrong map cannot be recognised. The third option would spare such jobs, and remains the way to go on.
+
+**What is left.** Beyond the limits, a copy that is older than the job, with the same size, time and sample of bytes, is trusted to be a copy. With over 2,048 files, an edit within a file server's lag of the submission counts as made before it. A repeat that uploads what the first request read in place, or the reverse, is refused after a `chmod`.
 
 **The tests** are in `tests/test_input_versions.py`, `tests/cluster/test_repeated_commands.py` and `job::spec`.

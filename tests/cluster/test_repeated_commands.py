@@ -4,8 +4,6 @@ import json
 import os
 from pathlib import Path
 
-import pytest
-
 import jobs
 import rasters
 import rig
@@ -115,7 +113,6 @@ def test_an_input_that_is_too_large_to_compare_finds_no_job_once_it_is_in_doubt(
     jobs.succeed(*alone)
 
 
-@pytest.mark.known_bug("W33", fails_with="the edit went unnoticed")
 def test_an_edit_of_a_huge_input_is_noticed_by_whoever_opens_it_afterwards(folders, tmp_path):
     cluster = folders().up("--nodes", 1, "--threads", 1)
     path = Path(rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 256, 256)[1]))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{ContentGuard, Contents};
+use seamline_io::{ContentGuard, Contents, Names};
 use seamline_model::{InputError, Program, Step, Turn};
 
 use crate::{Model, Reading};
@@ -33,16 +33,11 @@ impl seamline_model::Wrapper for Guarded {
 /// The bytes that a model's files on disks have now.
 pub(crate) fn contents_of(model: &Model, reading: &Reading) -> Result<Contents, InputError> {
     let inputs = model.about().inputs;
-    if !inputs.has_all_names() {
-        return Ok(Contents::default());
-    }
     let mut names = BTreeSet::new();
     let mut add = |name: &Path| {
         // Any other name is a URL.
         if name.is_absolute() && names.len() <= Contents::NAMES_MAX {
-            names.insert(name.to_owned());
-            // A raster's mask may lie beside it.
-            names.extend(["msk", "MSK"].map(|ending| PathBuf::from(format!("{}.{ending}", name.display()))));
+            names.extend(with_masks(name));
         }
         Ok(())
     };
@@ -51,5 +46,26 @@ pub(crate) fn contents_of(model: &Model, reading: &Reading) -> Result<Contents, 
     let is_window = reading.map.window.is_some() || reading.map.bbox.is_some();
     let bytes_max = if is_window { HASHED_BYTES_OF_A_WINDOW_MAX } else { HASHED_BYTES_MAX };
     let description = serde_json::to_vec(model).expect("a model is JSON");
-    Contents::take(Vec::from_iter(names), bytes_max, &description)
+    Contents::take(inputs.has_all_names().then(|| Vec::from_iter(names)), bytes_max, &description)
+}
+
+/// The names of all of a model's files. A large mosaic's are in its manifests, which are read only if they are asked for.
+pub(crate) fn names_of(model: Option<&Model>) -> Names {
+    let (inputs, files) = model.map(|model| (model.about().inputs, model.files())).unwrap_or_default();
+    Box::new(move |visit| {
+        let mut add = |name: &Path| {
+            with_masks(name).iter().for_each(|name| visit(name));
+            Ok(())
+        };
+        files.iter().try_for_each(|name| add(name))?;
+        inputs.for_each_name(&mut add)?;
+        let mut manifests = inputs.manifests().iter().filter(|_| !inputs.has_all_names());
+        manifests.try_for_each(|manifest| manifest.for_each_mosaic_file(&mut add))
+    })
+}
+
+/// A raster's mask may lie beside it.
+fn with_masks(name: &Path) -> [PathBuf; 3] {
+    let mask = |ending| PathBuf::from(format!("{}.{ending}", name.display()));
+    [name.to_owned(), mask("msk"), mask("MSK")]
 }

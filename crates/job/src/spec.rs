@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_io::Contents;
+use seamline_io::{ContentGuard, Contents};
 use seamline_io::memory::{self, Admitted};
 use seamline_model::{InputError, Program, Wrapped};
 use seamline_raster::{Inputs, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::contained::{Contained, attempt};
-use crate::guarded::{Guarded, contents_of};
+use crate::guarded::{Guarded, contents_of, names_of};
 use crate::masked::Masked;
 use crate::merging::{MergedParent, Merging};
 use crate::sourced::{Sourced, Units};
@@ -133,6 +133,11 @@ impl Spec {
         Ok(Spec { contents: contents.unwrap_or_default(), ..self })
     }
 
+    /// Notices an edit of the files that this process opens from now on.
+    pub(crate) fn guard(&self) -> Arc<ContentGuard> {
+        self.contents.guard(|| names_of(self.source.shared()))
+    }
+
     /// The same spec always gives the same bytes.
     pub fn encode(&self) -> Bytes {
         #[derive(Serialize)]
@@ -218,7 +223,7 @@ impl Spec {
     ) -> Result<Arc<dyn Program>, InputError> {
         // The runtime asks these on a thread whose panic would end the node, so they are tried here first.
         let outline = |program: &Arc<dyn Program>| _ = (program.tiles(), program.lag(), program.needs());
-        let guard = self.contents.guard();
+        let guard = self.guard();
         let program = attempt(|| self.assemble(open()?, blobs).inspect(outline)).map_err(InputError::Invalid)?;
         guard.check()?;
         Ok(Arc::new(Wrapped(Guarded { program: program?, guard })))

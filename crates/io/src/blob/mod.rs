@@ -4,6 +4,7 @@ mod cache;
 mod contents;
 mod maps;
 mod reads;
+mod unhashed;
 mod writes;
 
 use std::fs::{File, Metadata};
@@ -20,6 +21,7 @@ use cache::Runs;
 pub use contents::{ContentGuard, Contents};
 pub use maps::Witness;
 pub use reads::ReadLog;
+pub use unhashed::Names;
 use writes::Watch;
 
 /// The most that is fetched ahead of its use. Much more might be evicted again before it is read.
@@ -212,6 +214,17 @@ pub fn allow_many_files() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Since 1970. Unlike nanoseconds, they survive any reader of JSON.
+type Milliseconds = i64;
+
+fn milliseconds(seconds: i64, nanoseconds: i64) -> Milliseconds {
+    seconds.saturating_mul(1000).saturating_add(nanoseconds / 1_000_000)
+}
+
+fn now() -> Milliseconds {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as Milliseconds)
 }
 
 fn unreadable(name: &str, error: &io::Error) -> InputError {

@@ -9,15 +9,15 @@ use std::fs::{File, Metadata, OpenOptions};
 use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{changed, unreadable};
+use super::{Milliseconds, changed, now, unreadable};
 use crate::{PerProcess, access};
 
 const SEGMENT_BYTES: u64 = 256 << 10;
@@ -30,7 +30,10 @@ static HAS_HAD_A_LOG: AtomicBool = AtomicBool::new(false);
 
 /// A file with a line of JSON for each segment that was read while the log was open.
 pub struct ReadLog {
+    path: PathBuf,
     file: File,
+    /// When the files last had the bytes that it has noted.
+    checked_at: AtomicI64,
     /// A hash of the file's name, its change time and the number of each segment that has been noted.
     noted: Mutex<HashSet<u64>>,
     unwritten: Mutex<Vec<u8>>,
@@ -79,12 +82,13 @@ impl Version {
 }
 
 impl ReadLog {
-    /// Notes all reads from now on, for as long as it is kept. It continues the log at `path` if there is one.
+    /// Notes all reads from now on, for as long as it is kept. It continues the log at `path` if there is one, which
+    /// must have been [checked](ReadLog::check).
     pub fn open(path: &Path) -> io::Result<Arc<ReadLog>> {
         let file = OpenOptions::new().append(true).create(true).open(path)?;
         // A crash may have left half a line.
         let unwritten = Mutex::new(if file.metadata()?.len() > 0 { b"\n".into() } else { Vec::new() });
-        let log = Arc::new(ReadLog { file, noted: Mutex::default(), unwritten, is_unsynced: false.into() });
+        let log = Arc::new(ReadLog { path: path.into(), file, checked_at: now().into(), noted: Mutex::default(), unwritten, is_unsynced: false.into() });
         let mut logs = OPEN_LOGS.lock().unwrap();
         logs.retain(|log| log.strong_count() > 0);
         logs.push(Arc::downgrade(&log));
@@ -112,6 +116,17 @@ impl ReadLog {
             {
                 return Err(changed(&version.name));
             }
+        }
+        Ok(())
+    }
+
+    /// Checks this log, unless that has been done since a file changed.
+    pub(super) fn check_since(&self, changed_at: Milliseconds) -> Result<(), InputError> {
+        let began_at = now();
+        if changed_at >= self.checked_at.load(Ordering::SeqCst) {
+            ReadLog::write_all().map_err(|error| unreadable(&self.path.to_string_lossy(), &error))?;
+            ReadLog::check(&self.path)?;
+            self.checked_at.store(began_at, Ordering::SeqCst);
         }
         Ok(())
     }
@@ -162,7 +177,7 @@ impl ReadLog {
     }
 }
 
-fn open_logs() -> Vec<Arc<ReadLog>> {
+pub(super) fn open_logs() -> Vec<Arc<ReadLog>> {
     if !HAS_HAD_A_LOG.load(Ordering::SeqCst) {
         return Vec::new();
     }

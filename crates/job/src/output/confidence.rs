@@ -138,7 +138,7 @@ impl Conditionals {
 
     /// Opens a job's model.
     pub fn open(spec: &Spec, blobs: Arc<dyn Blobs>) -> Result<Conditionals, InputError> {
-        let (model, guard) = (spec.source.about(), spec.contents.guard());
+        let (model, guard) = (spec.source.about(), spec.guard());
         let (opened, reading_bytes) = spec.open(blobs)?;
         guard.check()?;
         let grid = opened.grid().ok_or_else(|| InputError::Invalid(format!("{} is not a grid", model.name)))?;

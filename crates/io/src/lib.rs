@@ -30,7 +30,7 @@ use std::sync::Arc;
 use seamline_model::{Grid, InputError, Isa};
 
 pub use blob::full_path;
-pub use blob::{Blob, ContentGuard, Contents, Names, Directory, Files, ReadLog, Witness, allow_many_files, changed};
+pub use blob::{Blob, ContentGuard, Contents, Directory, Files, Names, ReadLog, Witness, allow_many_files, changed};
 pub use folder::{Fingerprint, Folder, Purpose, Scale};
 pub use mosaic::Mosaic;
 pub use npy::Element;

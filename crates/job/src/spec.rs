@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_io::{ContentGuard, Contents};
 use seamline_io::memory::{self, Admitted};
+use seamline_io::{ContentGuard, Contents};
 use seamline_model::{InputError, Program, Wrapped};
 use seamline_raster::{Inputs, Manifest};
 use serde::{Deserialize, Serialize};

@@ -251,7 +251,12 @@ mod tests {
                 let (name, description) = (folder.to_owned(), folder.as_os_str().as_encoded_bytes());
                 let contents = Contents::take(are_few.then(|| vec![name.clone()]), 2, description).unwrap();
                 let sent: Contents = serde_json::from_value(serde_json::to_value(contents).unwrap()).unwrap();
-                sent.guard(|| Box::new(move |visit| Ok(visit(&name))))
+                sent.guard(|| {
+                    Box::new(move |visit| {
+                        visit(&name);
+                        Ok(())
+                    })
+                })
             };
             folders.iter().for_each(|folder| write(folder.path(), b"old"));
             let guards = folders.each_ref().map(|folder| guard(folder.path()));

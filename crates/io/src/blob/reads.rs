@@ -88,7 +88,14 @@ impl ReadLog {
         let file = OpenOptions::new().append(true).create(true).open(path)?;
         // A crash may have left half a line.
         let unwritten = Mutex::new(if file.metadata()?.len() > 0 { b"\n".into() } else { Vec::new() });
-        let log = Arc::new(ReadLog { path: path.into(), file, checked_at: now().into(), noted: Mutex::default(), unwritten, is_unsynced: false.into() });
+        let log = Arc::new(ReadLog {
+            path: path.into(),
+            file,
+            checked_at: now().into(),
+            noted: Mutex::default(),
+            unwritten,
+            is_unsynced: false.into(),
+        });
         let mut logs = OPEN_LOGS.lock().unwrap();
         logs.retain(|log| log.strong_count() > 0);
         logs.push(Arc::downgrade(&log));

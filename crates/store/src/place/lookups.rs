@@ -23,6 +23,7 @@ pub struct Lookups {
     files: Arc<Mutex<BTreeMap<String, Option<Bytes>>>>,
     /// All the files in some folders.
     folders: Arc<Mutex<HashMap<String, HashSet<String>>>>,
+    finds_nothing: bool,
 }
 
 thread_local!(static CURRENT: RefCell<Option<Lookups>> = RefCell::default());
@@ -42,6 +43,11 @@ impl Lookups {
         }
         let _restore = Restore(CURRENT.replace(Some(self.clone())));
         work()
+    }
+
+    /// Those by which every file is absent, for work whose outcome is checked in another way.
+    pub fn finding_nothing() -> Lookups {
+        Lookups { finds_nothing: true, ..Lookups::default() }
     }
 
     /// Only its files.
@@ -114,7 +120,8 @@ impl Lookups {
 
     fn get(&self, file: &Place) -> Option<Option<Bytes>> {
         let lacks_it = |names: &HashSet<String>| !names.contains(&file.file_name());
-        let is_absent = self.folders.lock().unwrap().get(&file.parent().to_string()).is_some_and(lacks_it);
+        let is_absent =
+            self.finds_nothing || self.folders.lock().unwrap().get(&file.parent().to_string()).is_some_and(lacks_it);
         if is_absent { Some(None) } else { self.files.lock().unwrap().get(&file.to_string()).cloned() }
     }
 

@@ -11,8 +11,9 @@ use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Rect};
 use seamline_store::Object;
 use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
-use tiff_reader::{ByteOrder, TiffFile, filters};
+use tiff_reader::{ByteOrder, Ifd, TiffFile, filters};
 
+use super::tables::Table;
 use super::{Tiff, explain, lzw, predictor};
 use crate::read::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
 use crate::read::pool::with_pool;
@@ -40,9 +41,13 @@ pub(in crate::read) struct TiffImage {
     chunk: (usize, usize),
     /// 1 if a chunk holds all bands, or else their number.
     planes: usize,
-    /// Where each chunk is in the file, plane by plane and row by row. Empty for one that a sparse file leaves out.
-    chunks: Vec<Range<u64>>,
-    /// One value of such a chunk.
+    /// The chunks in each of them.
+    in_plane: usize,
+    table: Table,
+    /// For each plane, unless all are.
+    is_wanted: Vec<bool>,
+    is_plain: bool,
+    /// One value of a chunk that a sparse file leaves out.
     fill_value: Vec<u8>,
     is_in_place: bool,
     /// The most that the chunks of one block take as they are stored.
@@ -83,12 +88,16 @@ impl TiffImage {
         }
 
         let planes = if stored.planar_configuration == 1 { 1 } else { bands };
-        let range = |(start, size): (u64, u64)| if start == 0 { 0..0 } else { start..start.saturating_add(size) };
-        let chunks: Vec<_> = starts.unwrap_or_default().into_iter().zip(sizes.unwrap_or_default()).map(range).collect();
         let in_plane = extent.height.div_ceil(chunk.0) * extent.width.div_ceil(chunk.1);
-        if in_plane.checked_mul(planes) != Some(chunks.len()) || chunks.iter().any(|chunk| chunk.end > object.size()) {
-            return Err(place.invalid("some of its tiles or strips are missing; it was cut short, so copy it again"));
-        }
+        let entries = in_plane.checked_mul(planes);
+        // No encoder makes more of a chunk.
+        let chunk_bytes_max = (2 * chunk.0 * chunk.1 * layout.pixel_bytes() / planes + 1024) as u64;
+        let may_be_in_place = compression == Some(Compression::None) && object.near().is_some();
+        let hidden = file.source.hider.lock().unwrap().columns(index, ifd.is_tiled());
+        let table = match hidden {
+            Some(columns) => Table::stored(object, columns, entries, (!may_be_in_place).then_some(chunk_bytes_max))?,
+            None => Table::parsed(object, [starts, sizes].map(Option::unwrap_or_default), entries)?,
+        };
         let mut image = TiffImage {
             layout,
             object: object.clone(),
@@ -98,52 +107,56 @@ impl TiffImage {
             compression,
             chunk,
             planes,
-            chunks,
+            in_plane,
+            table,
+            is_wanted: Vec::new(),
+            is_plain: is_plain(ifd),
             fill_value: element.bytes_of(nodata.unwrap_or(0.0)),
             is_in_place: false,
             longest_block: 0,
         };
-        let stored_bytes = |block: Rect| {
-            let chunks = image.chunks_in(block).map(|(plane, y)| image.chunk_at(plane, y, block.left));
-            chunks.map(|chunk| chunk.end - chunk.start + CHUNK_LIST_BYTES).fold(0, u64::saturating_add)
-        };
-        image.longest_block = rects::parts(extent, layout.block.0, layout.block.1).map(stored_bytes).max().unwrap_or(0);
-        image.is_in_place =
-            compression == Some(Compression::None) && object.near().is_some() && image.lies_as_it_is_read();
+        let blocks = rects::parts(extent, layout.block.0, layout.block.1);
+        if let Some(chunks) = image.table.whole() {
+            let stored_bytes = |block: Rect| {
+                let chunks = image.chunks_in(block).map(|(plane, y)| &chunks[image.number(plane, y, block.left)]);
+                chunks.map(|chunk| chunk.end - chunk.start + CHUNK_LIST_BYTES).fold(0, u64::saturating_add)
+            };
+            image.longest_block = blocks.map(stored_bytes).max().unwrap_or(0);
+            image.is_in_place = may_be_in_place && image.lies_as_it_is_read(chunks);
+        } else {
+            let chunks_in_a_block = (planes * layout.block.0 / chunk.0) as u64;
+            image.longest_block = chunks_in_a_block * (chunk_bytes_max + CHUNK_LIST_BYTES);
+        }
         Ok(image)
     }
 
-    fn is_plain(&self) -> bool {
-        use Compression::{Deflate, DeflateOld, Lzw, PackBits, Zstd};
-        matches!(self.compression, None | Some(Compression::None | Deflate | DeflateOld | Lzw | PackBits | Zstd))
-            && !self.stored.is_bit_packed()
-            && usize::from(self.stored.bits_per_sample) == 8 * self.layout.element.size()
-            && self.file.ifds()[self.index].fill_order() == 1
-            && !self.is_luma_and_chroma()
-    }
-
-    fn is_luma_and_chroma(&self) -> bool {
-        self.file.ifds()[self.index].photometric_interpretation_enum() == Some(PhotometricInterpretation::YCbCr)
-    }
-
-    fn lies_as_it_is_read(&self) -> bool {
+    fn lies_as_it_is_read(&self, chunks: &[Range<u64>]) -> bool {
         let is_native = (self.file.byte_order() == ByteOrder::LittleEndian) == cfg!(target_endian = "little");
         let (row_bytes, across) = (self.chunk.1 * self.layout.pixel_bytes(), self.across());
         let is_full = |(i, chunk): (usize, &Range<u64>)| {
             let rows = self.chunk.0.min(self.stored.height - i / across * self.chunk.0);
             chunk.end - chunk.start >= (rows * row_bytes) as u64
         };
-        (self.planes, self.stored.predictor, is_native, self.is_plain()) == (1, 1, true, true)
-            && self.chunks.iter().enumerate().all(is_full)
+        (self.planes, self.stored.predictor, is_native, self.is_plain) == (1, 1, true, true)
+            && chunks.iter().enumerate().all(is_full)
+    }
+
+    /// Refuses a file that was cut short, even if its table is read by pages.
+    pub fn check_end(&self) -> Result<(), InputError> {
+        self.table.get(self.planes * self.in_plane - 1).map(drop)
     }
 
     fn across(&self) -> usize {
         self.stored.width.div_ceil(self.chunk.1)
     }
 
-    fn chunk_at(&self, plane: usize, y: u64, x: u64) -> Range<u64> {
-        let number = y as usize / self.chunk.0 * self.across() + x as usize / self.chunk.1;
-        self.chunks[plane * (self.chunks.len() / self.planes) + number].clone()
+    /// A chunk's place in the table.
+    fn number(&self, plane: usize, y: u64, x: u64) -> usize {
+        plane * self.in_plane + y as usize / self.chunk.0 * self.across() + x as usize / self.chunk.1
+    }
+
+    fn chunk_at(&self, plane: usize, y: u64, x: u64) -> Result<Range<u64>, InputError> {
+        if self.is_wanted.get(plane) == Some(&false) { Ok(0..0) } else { self.table.get(self.number(plane, y, x)) }
     }
 
     /// Appends a chunk's bytes, of which there should be no more than `bytes_max`. What is damaged may come out short.
@@ -204,8 +217,8 @@ impl TiffImage {
     }
 
     /// Where those chunks are in the file.
-    fn ranges(&self, rect: Rect) -> impl Iterator<Item = Range<u64>> {
-        self.chunks_in(rect).map(move |(plane, y)| self.chunk_at(plane, y, rect.left))
+    fn ranges(&self, rect: Rect) -> Result<Vec<Range<u64>>, InputError> {
+        self.chunks_in(rect).map(|(plane, y)| self.chunk_at(plane, y, rect.left)).collect()
     }
 
     fn decode_plain(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
@@ -220,9 +233,13 @@ impl TiffImage {
     }
 
     fn decode_by_library(&self, rect: Rect, packed: Packed) -> Result<Vec<u8>, InputError> {
-        let _lent = self.file.source.lend(self.ranges(rect).map(|range| range.start).zip(packed.into_iter().flatten()));
-        let read =
-            if self.is_luma_and_chroma() { TiffFile::read_decoded_window_bytes } else { TiffFile::read_window_bytes };
+        let starts = self.ranges(rect)?.into_iter().map(|range| range.start);
+        let _lent = self.file.source.lend(starts.zip(packed.into_iter().flatten()));
+        let read = if is_luma_and_chroma(&self.file.ifds()[self.index]) {
+            TiffFile::read_decoded_window_bytes
+        } else {
+            TiffFile::read_window_bytes
+        };
         let values =
             with_pool(|| read(&self.file, self.index, rect.top as usize, rect.left as usize, rect.height, rect.width));
         let mut values = values.map_err(|error| explain(&self.object.place, error))?;
@@ -231,7 +248,9 @@ impl TiffImage {
         }
         // The library makes zeros of what a sparse file leaves out.
         for (y, row) in (rect.top..).zip(values.chunks_exact_mut(rect.width * self.layout.pixel_bytes())) {
-            for plane in (0..self.planes).filter(|&plane| self.chunk_at(plane, y, rect.left).is_empty()) {
+            for plane in
+                (0..self.planes).filter(|&plane| self.chunk_at(plane, y, rect.left).is_ok_and(|it| it.is_empty()))
+            {
                 let left_out = row.chunks_exact_mut(self.fill_value.len()).skip(plane).step_by(self.planes);
                 left_out.for_each(|value| value.copy_from_slice(&self.fill_value));
             }
@@ -250,7 +269,7 @@ impl Decoder for TiffImage {
             return 0;
         }
         let copies = match self.compression {
-            _ if !self.is_plain() => 5,
+            _ if !self.is_plain => 5,
             Some(Compression::Lzw | Compression::PackBits) => 3,
             _ => 1,
         };
@@ -262,17 +281,21 @@ impl Decoder for TiffImage {
         self.longest_block
     }
 
+    fn usual_packed_bytes(&self) -> u64 {
+        let blocks = self.layout.extent.height.div_ceil(self.layout.block.0) * self.across();
+        let guess = self.table.whole().is_none().then(|| 2 * self.object.size() / blocks as u64);
+        guess.unwrap_or(u64::MAX).min(self.longest_block)
+    }
+
     /// Such planes then count as left out of a sparse file. The library would read them all the same.
     fn leave_unread(&mut self, is_wanted: &[bool]) {
-        if self.planes > 1 && self.is_plain() {
-            let in_plane = self.chunks.len() / self.planes;
-            let planes = self.chunks.chunks_exact_mut(in_plane).zip(is_wanted);
-            planes.filter(|(_, is_wanted)| !**is_wanted).for_each(|(plane, _)| plane.fill(0..0));
+        if self.planes > 1 && self.is_plain {
+            self.is_wanted = is_wanted.into();
         }
     }
 
     fn locate(&self, rect: Rect) -> Result<Vec<Chunk>, InputError> {
-        Ok(self.ranges(rect).map(|range| Chunk::Part(self.object.clone(), range)).collect())
+        Ok(self.ranges(rect)?.into_iter().map(|range| Chunk::Part(self.object.clone(), range)).collect())
     }
 
     /// GDAL writes them row by row. In any other order they are only fetched early, each by itself.
@@ -288,7 +311,8 @@ impl Decoder for TiffImage {
         }
         let mut all =
             Vec::from_iter(rects::parts(self.layout.extent, self.chunk.0, self.chunk.1).map(|rect| (rect, 0)));
-        let mut stored = Vec::from_iter(self.chunks.iter().zip(&mut all).filter(|(range, _)| !range.is_empty()));
+        let chunks = (0..self.in_plane).map(|chunk| self.table.get(chunk)).collect::<Result<Vec<_>, _>>()?;
+        let mut stored = Vec::from_iter(chunks.iter().zip(&mut all).filter(|(range, _)| !range.is_empty()));
         stored.sort_by_key(|(range, _)| range.start);
         for batch in stored.chunk_by_mut(|a, b| a.0.start / BATCH_BYTES == b.0.start / BATCH_BYTES) {
             let start = batch[0].0.start;
@@ -301,13 +325,18 @@ impl Decoder for TiffImage {
     }
 
     fn left_out(&self, rect: Rect) -> Result<Option<&[u8]>, InputError> {
-        let is_left_out =
-            |chunk: Rect| (0..self.planes).all(|plane| self.chunk_at(plane, chunk.top, chunk.left).is_empty());
-        Ok(rects::cells(rect, self.chunk.0, self.chunk.1).all(is_left_out).then_some(&self.fill_value))
+        for chunk in rects::cells(rect, self.chunk.0, self.chunk.1) {
+            for plane in 0..self.planes {
+                if !self.chunk_at(plane, chunk.top, chunk.left)?.is_empty() {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(&self.fill_value))
     }
 
     fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
-        if self.is_plain() {
+        if self.is_plain {
             return self.decode_plain(rect, packed);
         }
         let bands = self.layout.bands;
@@ -315,14 +344,31 @@ impl Decoder for TiffImage {
     }
 
     fn is_by_bands(&self) -> bool {
-        self.layout.bands == 1 || (self.planes > 1 && self.is_plain())
+        self.layout.bands == 1 || (self.planes > 1 && self.is_plain)
     }
 
     fn in_place(&self, y: u64, x: u64) -> Option<(&dyn Blob, u64)> {
         let file = self.object.near().filter(|_| self.is_in_place)?;
         let pixel = y as usize % self.chunk.0 * self.chunk.1 + x as usize % self.chunk.1;
-        Some((&**file, self.chunk_at(0, y, x).start + (pixel * self.layout.pixel_bytes()) as u64))
+        Some((&**file, self.table.whole()?[self.number(0, y, x)].start + (pixel * self.layout.pixel_bytes()) as u64))
     }
+}
+
+/// Whether we decode it ourselves.
+pub(super) fn is_plain(ifd: &Ifd) -> bool {
+    use Compression::{Deflate, DeflateOld, Lzw, PackBits, Zstd};
+    let has_whole_bytes = |stored: RasterLayout| {
+        !stored.is_bit_packed() && usize::from(stored.bits_per_sample) == 8 * stored.bytes_per_sample
+    };
+    let compression = Compression::from_code(ifd.compression());
+    matches!(compression, None | Some(Compression::None | Deflate | DeflateOld | Lzw | PackBits | Zstd))
+        && ifd.raster_layout().is_ok_and(has_whole_bytes)
+        && ifd.fill_order() == 1
+        && !is_luma_and_chroma(ifd)
+}
+
+fn is_luma_and_chroma(ifd: &Ifd) -> bool {
+    ifd.photometric_interpretation_enum() == Some(PhotometricInterpretation::YCbCr)
 }
 
 fn element(stored: RasterLayout) -> Option<Element> {

@@ -4,6 +4,7 @@ mod image;
 mod lzw;
 mod mask;
 mod predictor;
+mod tables;
 mod tags;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use super::scratch::BlockStore;
 use super::{Source, Version, file};
 use image::TiffImage;
 pub(super) use mask::Mask;
+use tables::Hider;
 
 /// The parser asks for a few bytes at a time, and gets them from one read of this many.
 const PAGE_BYTES: u64 = 32 << 10;
@@ -33,7 +35,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let sidecars = [".aux.xml", ".msk", ".MSK"].map(|suffix| place.with_suffix(suffix));
     let object =
         Arc::new(Lookups::prefetch_during(&sidecars, || place.open())?.ok_or_else(|| Version::missing(place, known))?);
-    let tiff = parse(&object)?;
+    let tiff = parse_to_decode(&object)?;
     check_is_one_page(&tiff, place)?;
     check_hides_no_planes(&tiff.ifds()[0], &object)?;
     let metadata = {
@@ -43,6 +45,9 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let metadata = metadata.with_sidecars(place)?;
     let (image, mask) =
         (TiffImage::new(&object, &tiff, 0, metadata.nodata)?, Mask::inside(&object, &tiff, &block_store)?);
+    if known.is_none() {
+        image.check_end()?;
+    }
     file::open(&object, image, metadata, mask, known, block_store)
 }
 
@@ -73,8 +78,22 @@ fn check_hides_no_planes(ifd: &Ifd, file: &Object) -> Result<(), InputError> {
     Err(file.place.invalid(format!("it has {planes} planes, but a directory for only the first; {fix}")))
 }
 
+/// Leaves the library the tables of those images at full resolution that it will have to decode, or to measure.
+fn parse_to_decode(object: &Arc<Object>) -> Result<Arc<Tiff>, InputError> {
+    let tiff = parse(object, Hider::new(|_| false))?;
+    let size = |ifd: &Ifd| (ifd.height(), ifd.width());
+    let needs_tables = |&number: &usize| {
+        let ifd = &tiff.ifds()[number];
+        tiff.source.hider.lock().unwrap().has_hidden(number)
+            && size(ifd) == size(&tiff.ifds()[0])
+            && (!image::is_plain(ifd) || tags::stated_planes(ifd).is_some_and(|planes| planes > 1))
+    };
+    let shown = Vec::from_iter((0..tiff.ifds().len()).filter(needs_tables));
+    if shown.is_empty() { Ok(tiff) } else { parse(object, Hider::new(move |number| shown.contains(&number))) }
+}
+
 /// The file has at least one image.
-fn parse(object: &Arc<Object>) -> Result<Arc<Tiff>, InputError> {
+fn parse(object: &Arc<Object>, hider: Hider) -> Result<Arc<Tiff>, InputError> {
     // Each read of the header is paid for instead.
     let parse_budgets = ParseBudgets {
         max_tag_value_bytes: usize::MAX,
@@ -87,6 +106,7 @@ fn parse(object: &Arc<Object>) -> Result<Arc<Tiff>, InputError> {
         page: Mutex::default(),
         header: Mutex::default(),
         is_parsed: false.into(),
+        hider: hider.into(),
         lent: Mutex::default(),
     });
     let file =
@@ -98,7 +118,7 @@ fn parse(object: &Arc<Object>) -> Result<Arc<Tiff>, InputError> {
 
 /// The XML in which GDAL keeps a file's items of metadata.
 pub(crate) fn tiff_metadata(place: &Place) -> Result<String, InputError> {
-    let tiff = parse(&Arc::new(place.open()?.ok_or_else(|| place.changed())?))?;
+    let tiff = parse(&Arc::new(place.open()?.ok_or_else(|| place.changed())?), Hider::new(|_| false))?;
     Ok(tiff.ifds()[0].tag(crate::tags::GDAL_METADATA).and_then(|tag| tag.value.as_str()).unwrap_or_default().into())
 }
 
@@ -113,7 +133,7 @@ pub(crate) fn deflated_blocks(
     predictor: u16,
 ) -> Result<Option<Levels>, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| place.changed())?);
-    let tiff = parse(&object)?;
+    let tiff = parse(&object, Hider::new(|_| true))?;
     let level = |(number, extent): (usize, &seamline_model::Rect)| {
         let ifd = tiff.ifds().get(number)?;
         let sizes = [ifd.height(), ifd.width(), ifd.tile_height()?, ifd.tile_width()?].map(|it| it as usize);
@@ -160,6 +180,7 @@ struct Paged {
     /// The parser holds nothing but what it has read, so each read is paid for. Tags may all point at the same bytes.
     header: Mutex<Reservation>,
     is_parsed: AtomicBool,
+    hider: Mutex<Hider>,
     /// The chunks of the blocks that the library is decoding, by their offsets.
     lent: Mutex<Vec<Weak<BTreeMap<u64, Bytes>>>>,
 }
@@ -202,6 +223,10 @@ impl TiffSource for Paged {
                 *self.page.lock().unwrap() = (start, page.clone());
             }
         }
-        Ok(page[(offset - start) as usize..][..bytes].to_vec())
+        let mut read = page[(offset - start) as usize..][..bytes].to_vec();
+        if !self.is_parsed.load(Ordering::Relaxed) {
+            self.hider.lock().unwrap().amend(offset, &mut read);
+        }
+        Ok(read)
     }
 }

@@ -83,3 +83,8 @@ At f23f10b2, at a load of about 150, `test_an_event_stream_ends_with_its_token` 
 Its helper knew the end of a stream only by the last chunk together with the line break before it. If no line had come since the test's first read, that break had been read already.
 The logs fit that: the revocation came 0.6 s after the streams began, so they ended just before their second line was due. A reviewer reproduced it: on a quiet job the old helper took 20 of 24 ended streams for open, and the new one none.
 The helper now remembers what came before. The 2 s and the assertions are unchanged.
+
+## A test that a tighter admission had hollowed out
+
+`test_a_job_that_waits_for_disk_is_logged_once` failed once in CI, with an upload that was refused. Admission had become tighter, so its large job now fitted. It was queued only for the half second after a small job's end, and the test passed because the reason then changed to none. If the job started before the next upload, it had claimed the disk.
+The test now fills the disk according to the job's own estimate, and also asserts that the job still waits.

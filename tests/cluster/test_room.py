@@ -17,14 +17,19 @@ def test_a_model_of_4096_tiles_can_be_uploaded(up, tmp_path):
 
 def test_a_job_that_waits_for_disk_is_logged_once(up):
     cluster = up(3, "--memory", "1GiB", "--disk", "512MiB")
+    request = {"key": "large", "model": "mosaic:1792x1792"}
     assert users.small_job_ends(cluster, cluster.token(), 60)
-    for _ in range(4):
+    estimate = json.loads(users.ask(cluster.addresses()[0], cluster.token(), "POST", "estimate", request)[1])
+    # The job's estimate includes the part of each disk that no job may fill. Two copies of an upload are sure to be there.
+    spare = estimate["disk_available_bytes"] - estimate["disk_needed_bytes"] * 27 // 32
+    for _ in range(spare // 2 // (8 << 20) + 2):
         users.put_blob(cluster, cluster.token(), random.randbytes(8 << 20))
     assert users.small_job_ends(cluster, cluster.token(), 60)
-    job = users.submit(cluster, cluster.token(), {"key": "large", "model": "mosaic:1792x1792"})
+    job = users.submit(cluster, cluster.token(), request)
     reason = rig.until(lambda: cluster.status(job)["reason"], "it to wait")
     users.put_blob(cluster, cluster.token(), random.randbytes(8 << 20))
     rig.until(lambda: cluster.status(job)["reason"] != reason, "another amount")
+    assert cluster.status(job)["state"] == "queued"
     assert 0 < cluster.count_in_logs(f"{job} is Queued") <= cluster.count_in_logs("this node leads")
 
 

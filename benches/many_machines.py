@@ -2,16 +2,17 @@
 """The watershed on a fleet of many machines, and where every rented second goes. It needs only Python and curl.
 
     many_machines.py store  DATA --host H --stores S,T        on those machines: MinIO, for the cluster's objects and the map
-    many_machines.py nodes  DATA LOGS --host H --core A,B,C --stores S,T --sheets DIR --size HxW --machines M
-    many_machines.py job    DATA LOGS --core A,B,C [flags of `seamline label`]       on any machine that has nodes
-    many_machines.py users  DATA LOGS --core A,B,C --seconds T    likewise: 30 users, who each label 64 megapixels within T
+    many_machines.py survey DATA LOGS --host H --stores S,T --sheets DIR --size HxW [--layout L]   there too: tools/store.py
+    many_machines.py nodes  DATA LOGS --host H --core A,B,C --stores S,T                     on each rented machine
+    many_machines.py job    DATA LOGS --core A,B,C --stores S,T [flags of `seamline label`]  on any machine
+    many_machines.py users  DATA LOGS --core A,B,C --stores S,T --seconds T    30 users, who each label 64 megapixels within T
     many_machines.py report FOLDER                            once all machines' LOGS are somewhere under it
 
-`nodes` runs on each machine until it is killed. It starts one node for each core, and a tools/store.py with that machine's
-share of the rate, and notes once a second who has used the cores. The first node of each of the `--core` machines is a core
-node, and all others are workers. Every machine needs the same `--credentials`, and the core machines need etcd. The keys of
-the store are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. With --lifetime, single workers vanish, and
-empty ones come three minutes later. Faults of whole machines are the caller's business.
+The first three run until they are killed. The machines of the store share its rates evenly, count its requests, and are not
+part of the bill. Layouts other than the default need tests/requirements.txt there. `nodes` notes once a second who has used the
+cores. The first node of each of the `--core` machines is a core node, and all others are workers. Every machine needs the same
+`--credentials`, and the core machines need etcd. The keys of the store are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+With --lifetime, single workers vanish, and empty ones come three minutes later. Faults of whole machines are the caller's business.
 """
 
 import argparse
@@ -35,20 +36,25 @@ from typing import Any
 from cluster_job import PROGRAM
 
 TOOLS = Path(__file__).resolve().parent.parent / "tools"
+sys.path.insert(0, str(TOOLS))
+
+import watershed  # noqa: E402
+
 FIRST_PORT, SURVEY_PORT, MINIO_PORT, PORTS_PER_NODE = 7400, 9000, 9001, 3
-SURVEY = f"http://127.0.0.1:{SURVEY_PORT}"
-REQUESTS_A_SECOND = 5500
+READS_A_SECOND, WRITES_A_SECOND = 5500, 3500
+CENTS_A_CORE_HOUR = 2.25
+CENTS_A_REQUEST = {"reads": 0.04e-3, "writes": 0.5e-3, "listings": 0.5e-3}
 USERS, USER_SIDE, CHUNK_SIDE = 30, 8192, 512
 ABSENCE_SECONDS = 180
 TICKS = os.sysconf("SC_CLK_TCK")
-SHARES = ("solvers", "nodes", "stores", "kernel", "stolen", "other", "idle")
+SHARES = ("solvers", "nodes", "kernel", "stolen", "other", "idle")
 
 Threads = dict[str, tuple[str, float, float]]
 """By id, the name of each thread that was ever seen, and its seconds outside the kernel and inside."""
 
 
 def get(path: str) -> Any:
-    with urllib.request.urlopen(f"{SURVEY}/{path}", timeout=5) as answer:
+    with urllib.request.urlopen(f"{os.environ['AWS_ENDPOINT_URL']}/{path}", timeout=30) as answer:
         return json.load(answer)
 
 
@@ -67,6 +73,23 @@ def store(a: argparse.Namespace) -> None:
         patience = ["--retry", "30", "--retry-delay", "1", "--retry-all-errors", "--max-time", "5"]
         if a.host == a.stores[0]:
             subprocess.run(["curl", "-fsS", "-X", "PUT", *signing, *patience, f"http://127.0.0.1:{MINIO_PORT}/maps"])
+
+
+def survey(a: argparse.Namespace) -> None:
+    """Serves this machine's share, and notes its counts once a second."""
+    command = [sys.executable, TOOLS / "store.py", a.sheets, f"--size={a.size}", f"--layout={a.layout}"]
+    command += ["--host=0.0.0.0", f"--port={SURVEY_PORT}", f"--forward=http://127.0.0.1:{MINIO_PORT}"]
+    command += [f"--rate={READS_A_SECOND // len(a.stores)}", f"--write-rate={WRITES_A_SECOND // len(a.stores)}"]
+    command += [f"--processes={os.cpu_count()}", f"--log={a.data / 'requests.log'}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as server:
+        assert server.stdout and server.stdout.readline(), "the survey is not served"
+        with (a.logs / f"requests-{int(time.time())}.jsonl").open("w") as log:
+            while server.poll() is None:
+                with contextlib.suppress(OSError):
+                    counts = get("stats")
+                    now = {key: counts[key] for key in (*CENTS_A_REQUEST, "refusals", "bytes_served", "bytes_written")}
+                    print(json.dumps(now | {"at": time.time()}), file=log, flush=True)
+                time.sleep(1)
 
 
 def user_seconds(pid: int | str) -> tuple[float, float]:
@@ -94,11 +117,10 @@ def by_name(threads: Iterable[tuple[str, float, float]]) -> list[tuple[str, floa
     return [(name, outside[name], inside[name]) for name, _ in (outside + inside).most_common()]
 
 
-def sample(nodes: list[int], survey: int, threads: Threads) -> dict[str, float]:
+def sample(nodes: list[int], threads: Threads) -> dict[str, float]:
     """Totals since the start, but for the memory."""
     user, nice, system, idle, waiting, *others, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     spent = Counter[str](idle=(idle + waiting) / TICKS, kernel=(system + sum(others)) / TICKS, stolen=stolen / TICKS)
-    spent["stores"] = user_seconds(survey)[0]
     for node in nodes:
         own, ended = user_seconds(node)
         spent.update(nodes=own, solvers=ended)
@@ -109,7 +131,7 @@ def sample(nodes: list[int], survey: int, threads: Threads) -> dict[str, float]:
                     is_etcd = Path(f"/proc/{child}/comm").read_text().strip() == "etcd"
                     spent["nodes" if is_etcd else "solvers"] += user_seconds(child)[0]
                     note_threads(child, "child", threads)
-    spent["other"] = (user + nice) / TICKS - spent["solvers"] - spent["nodes"] - spent["stores"]
+    spent["other"] = (user + nice) / TICKS - spent["solvers"] - spent["nodes"]
     total, _, available = (int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()[:3])
     counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     spent.update(page_faults=int(counts["pgfault"]), written=1024 * int(counts["pgpgout"]))
@@ -141,34 +163,26 @@ class Node:
 
 
 def nodes(a: argparse.Namespace) -> None:
-    survey = [sys.executable, TOOLS / "store.py", a.sheets, f"--size={a.size}", f"--port={SURVEY_PORT}"]
-    store_host = random.Random(a.host).choice(a.stores)
-    survey += [f"--rate={REQUESTS_A_SECOND // a.machines}", f"--forward=http://{store_host}:{MINIO_PORT}"]
-    with subprocess.Popen(survey, stdout=subprocess.PIPE) as server:
-        assert server.stdout and server.stdout.readline(), "the survey is not served"
-        if a.host == a.core[0] and not (a.data / "0").exists():
-            subprocess.run([PROGRAM, "cluster", "create", "--data", a.data / "0"], check=True)
-        flags = [f"--credentials={a.credentials}", f"--join={','.join(f'{it}:{FIRST_PORT}' for it in a.core)}"]
-        flags += [f"--advertise={a.host}", f"--machine={a.host}", "--threads=1", f"--memory={a.memory}"]
-        flags += ["--allow-read=s3://survey", "--allow-write=s3://maps/out", "--store=s3://maps/cluster"]
-        flags += [f"--replicas={min(3, len(a.core))}"]
-        count, own = a.nodes or os.cpu_count() or 1, []
-        for number in range(count):
-            more = [f"--listen=0.0.0.0:{FIRST_PORT + PORTS_PER_NODE * number}", f"--nodes-on-disk={count}"]
-            more += ["--worker"] * (number > 0 or a.host not in a.core)
-            own.append(Node([*flags, *more], a.data / str(number), a.logs / f"node-{number}.log"))
-        threads: Threads = {}
-        with (a.logs / f"seconds-{int(time.time())}.jsonl").open("w") as seconds:
-            while True:
-                for node in own:
-                    node.pass_a_second(a.lifetime)
-                now = sample([node.process.pid for node in own], server.pid, threads)
-                (a.logs / "threads.json").write_text(json.dumps(by_name(threads.values())) + "\n")
-                with contextlib.suppress(OSError):
-                    stats = get("stats")
-                    now |= stats["requests"] | {"read": stats["bytes_served"], "refused": stats["refusals"]}
-                print(json.dumps({key: round(it, 2) for key, it in now.items()}), file=seconds, flush=True)
-                time.sleep(1)
+    if a.host == a.core[0] and a.create:
+        subprocess.run([PROGRAM, "cluster", "create", "--data", a.data / "0"], check=True)
+    flags = [f"--credentials={a.credentials}", f"--join={','.join(f'{it}:{FIRST_PORT}' for it in a.core)}"]
+    flags += [f"--advertise={a.host}", f"--machine={a.host}", f"--threads={(os.cpu_count() or 1) // a.nodes}"]
+    flags += ["--allow-read=s3://survey", "--allow-write=s3://maps/out", "--store=s3://maps/cluster"]
+    flags += [f"--replicas={min(3, len(a.core))}", f"--memory={a.memory}", f"--nodes-on-disk={a.nodes}"]
+    own = []
+    for number in range(a.nodes):
+        more = [f"--listen=0.0.0.0:{FIRST_PORT + PORTS_PER_NODE * number}"]
+        more += ["--worker"] * (number > 0 or a.host not in a.core)
+        own.append(Node([*flags, *more], a.data / str(number), a.logs / f"node-{number}.log"))
+    threads: Threads = {}
+    with (a.logs / f"seconds-{int(time.time())}.jsonl").open("w") as seconds:
+        while True:
+            for node in own:
+                node.pass_a_second(a.lifetime)
+            now = sample([node.process.pid for node in own], threads)
+            (a.logs / "threads.json").write_text(json.dumps(by_name(threads.values())) + "\n")
+            print(json.dumps({key: round(it, 2) for key, it in now.items()}), file=seconds, flush=True)
+            time.sleep(1)
 
 
 def as_operator(a: argparse.Namespace) -> list[str]:
@@ -201,14 +215,11 @@ def job(a: argparse.Namespace, flags: list[str]) -> None:
 def users(a: argparse.Namespace) -> None:
     """Each comes at a random time for a window whose corners have data, and waits until its map is on their own disk."""
     about, draw, began = get("survey/about.json"), random.Random(), time.time()
-    rows, columns = ((side - USER_SIDE) // CHUNK_SIDE for side in get("survey/image.zarr/.zarray")["shape"][1:])
+    pieces = watershed.layout(about["seed"], *about["size"])
+    rows, columns = ((side - USER_SIDE) // CHUNK_SIDE for side in about["size"])
 
     def has_data(row: int, column: int) -> bool:
-        try:
-            urllib.request.urlopen(f"{SURVEY}/survey/image.zarr/0.{row}.{column}", timeout=30).close()
-        except OSError:
-            return False
-        return True
+        return pieces[row][column] != watershed.ABSENT
 
     def visit(number: int) -> dict[str, Any]:
         name, last = f"user-{int(began)}-{number}", USER_SIDE // CHUNK_SIDE - 1
@@ -248,24 +259,29 @@ def between(machines: list[list[dict[str, Any]]], start: float, end: float) -> C
 
 
 def report(folder: Path) -> None:
-    machines = [lines(path) for path in folder.rglob("seconds-*.jsonl")]
+    machines, stores = ([lines(path) for path in folder.rglob(f"{kind}-*.jsonl")] for kind in ("seconds", "requests"))
     for began, *events in map(lines, sorted(folder.rglob("job-*.jsonl"))):
         ends = [it for it in events if it["event"] in ("submitted", "round", "published")]
-        print("\n| Until | Seconds | Gap | " + " | ".join(SHARES) + " |\n" + "|---" * (3 + len(SHARES)) + "|")
-        start = began["at"]
+        columns = ["Until", "Seconds", "Gap", *SHARES, *CENTS_A_REQUEST]
+        print(f"\n{began['arguments'][0]}\n\n| " + " | ".join(columns) + " |\n" + "|---" * len(columns) + "|")
         for event, since in [*zip(ends, [began, *ends], strict=False), (events[-1] | {"event": "All"}, began)]:
-            spent, name = between(machines, since["at"], event["at"]), f"{event['event']} {event.get('round', '')}"
+            spent, asked = (between(them, since["at"], event["at"]) for them in (machines, stores))
             rented = sum(spent[share] for share in SHARES)
-            shares = " | ".join(f"{spent[share] / max(rented, 1e-9):.0%}" for share in SHARES)
-            gap = f"{event['gap']:.3%}" if event.get("gap") is not None else ""
-            print(f"| {name} | {event['at'] - since['at']:.1f} | {gap} | {shares} |")
-        pixels, seconds = began["pixels_with_data"], events[-1]["at"] - start
+            cells = [f"{event['event']} {event.get('round', '')}", f"{event['at'] - since['at']:.1f}"]
+            cells += [f"{event['gap']:.3%}" if event.get("gap") is not None else ""]
+            cells += [f"{spent[share] / max(rented, 1e-9):.0%}" for share in SHARES]
+            print("| " + " | ".join([*cells, *(f"{asked[kind]:.0f}" for kind in CENTS_A_REQUEST)]) + " |")
+        gigapixels, seconds = began["pixels_with_data"] / 1e9, events[-1]["at"] - began["at"]
+        cents = {"cores": rented / 3600 * CENTS_A_CORE_HOUR}
+        cents |= {kind: asked[kind] * price for kind, price in CENTS_A_REQUEST.items()}
+        parts = ", ".join(f"{kind} {it / gigapixels:.3f}" for kind, it in cents.items())
         print(
-            f"\n{pixels / 1e9:.1f} gigapixels in {seconds:.0f} s: {rented / 3600 / pixels * 1e9:.2f} core-hours each."
+            f"\n{gigapixels:.2f} gigapixels in {seconds:.0f} s: {sum(cents.values()) / gigapixels:.3f} cents each ({parts})."
         )
-        requests = ", ".join(f"{spent[kind]:.0f} {kind}" for kind in ("get", "head", "list", "refused", "forwarded"))
-        print(f"The input was read {spent['read'] / began['stored_bytes']:.2f} times. Requests: {requests}.")
-        print(f"The machines wrote {spent['written'] / 1e9:.1f} GB, and had {spent['page_faults']:.0f} page faults.")
+        times = asked["bytes_served"] / began["stored_bytes"]
+        print(f"The input was read {times:.2f} times, and {asked['refusals']:.0f} requests were refused.")
+        print(f"The store got {asked['bytes_written'] / 1e9:.2f} GB, and the disks {spent['written'] / 1e9:.1f}.")
+        print(f"The machines had {spent['page_faults']:.0f} page faults.")
     print(f"The most memory on a machine: {max(it['memory'] for each in machines for it in each) / 2**30:.1f} GiB.")
     threads = (thread for path in folder.rglob("threads.json") for line in lines(path) for thread in line)
     for name, user, system in by_name(threads)[:12]:
@@ -274,25 +290,30 @@ def report(folder: Path) -> None:
 
 def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    cli.add_argument("step", choices=["store", "nodes", "job", "users", "report"])
+    cli.add_argument("step", choices=["store", "survey", "nodes", "job", "users", "report"])
     cli.add_argument("data", type=Path)
     cli.add_argument("logs", type=Path, nargs="?")
     cli.add_argument("--credentials", type=Path, default=os.environ.get("SEAMLINE_CREDENTIALS"))
     cli.add_argument("--core", type=lambda text: text.split(","))
-    cli.add_argument("--host", help="this machine's name")
+    cli.add_argument("--host", default="", help="this machine's name")
+    cli.add_argument("--create", action="store_true", help="the first core machine founds the cluster")
     cli.add_argument("--stores", type=lambda text: text.split(","), help="one machine, or an even number")
     cli.add_argument("--lifetime", type=float, default=math.inf, help="of a worker, in seconds on average")
     cli.add_argument("--seconds", type=float, default=600)
     cli.add_argument("--sheets", type=Path, help="the folder of `watershed.py --sheets-only`")
     cli.add_argument("--size", default="102400x102400")
-    cli.add_argument("--machines", type=int, default=1)
-    cli.add_argument("--nodes", type=int, help="on this machine; by default one for each core")
-    cli.add_argument("--memory", default="3GiB", help="of each node")
+    cli.add_argument("--layout", default="watershed", help="as in tools/store.py")
+    cli.add_argument("--nodes", type=int, default=1, help="on this machine, which share its cores")
+    cli.add_argument("--memory", default="18GiB", help="of each node")
     a, flags = cli.parse_known_args()
     if flags and a.step != "job":
         cli.error(f"unknown: {flags}")
-    os.environ["AWS_ENDPOINT_URL"] = SURVEY
-    steps = {"store": store, "nodes": nodes, "users": users}
+    if a.stores:
+        # Machines whose names end in consecutive numbers take the store's machines in turn.
+        turn = int("0" + "".join(filter(str.isdigit, a.host)))
+        nearest = a.host if a.host in a.stores else a.stores[turn % len(a.stores)]
+        os.environ["AWS_ENDPOINT_URL"] = f"http://{nearest}:{SURVEY_PORT}"
+    steps = {"store": store, "survey": survey, "nodes": nodes, "users": users}
     steps |= {"job": lambda a: job(a, flags), "report": lambda a: report(a.data)}
     steps[a.step](a)
 

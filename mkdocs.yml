@@ -24,6 +24,7 @@ nav:
   - Guides:
       - Making maps:
           - From a network to a map: docs/networks.md
+          - Catalogues, zones and resolutions: docs/resampling.md
           - Learning from annotations: docs/learning.md
           - Vector files in and out: docs/polygons.md
           - Correcting a map: docs/updating.md

@@ -10,11 +10,12 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from . import _native, _nightly
-from ._drawn import Drawing, area_in, check_area_options
+from ._drawn import Drawing, area_in, check_area_options, readable
 from ._errors import BadInput, Error
 from ._legends import legend_in
 from ._maps import Map
 from ._min_area import min_area_options
+from ._placement import Placement
 from ._polygons import is_polygons, rasterize
 from ._predict import predict
 from ._product_commands import run_areas, run_diff, run_polygons, run_sample, run_sheets
@@ -76,6 +77,10 @@ def run_predict(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     parser.add_argument("--scores", default="logits", help="what it returns: logits or probabilities [default: logits]")
     parser.add_argument("--network-output", metavar="NAME", help="the output with the scores, if it has several")
     parser.add_argument("--threads", type=int, help="the cores for the network [default: all that it may use]")
+    parser.add_argument("--like", metavar="RASTER", help="resample the image to the grid of this raster")
+    parser.add_argument("--crs", help="resample it to a grid in this CRS")
+    parser.add_argument("--resolution", metavar="SIZE", type=float, help="the side of that grid's pixels")
+    parser.add_argument("--asset", metavar="KEY", help="the image's key, if IMAGE is STAC items")
     parser.add_argument("--aoi", help="a vector file with the polygons to cover")
     parser.add_argument("--aoi-layer", help="the layer, if that file has several")
     parser.add_argument("--shards", action=argparse.BooleanOptionalAction, help="[default: over 268 megapixels]")
@@ -115,8 +120,13 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
     operands, values = _native.arguments_of([command, *rest])
     if not operands:
         return words
+    for name in {*operands, values.get("guide", ""), values.get("like", "")} if command != "evaluate" else ():
+        if (index := readable(name)) != name:
+            spellings = {flag + name: flag + index for flag in ("", "--guide=", "--like=")}
+            rest = [spellings.get(word, word) for word in rest]
+            operands, values = _native.arguments_of([command, *rest])
     legend = values.get("legend") or legend_in(values.get("weights"))
-    how = own.line_width, own.smallest_on_top, "--trust-input" in rest, "scores" in values
+    how = own.line_width, own.smallest_on_top, "--trust-input" in rest, "scores" in values, Placement.of(values)
 
     def swap(old: str, new: Any) -> None:
         rest[len(rest) - 1 - rest[::-1].index(old)] = str(new)
@@ -138,7 +148,7 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
         if is_polygons(own.aoi):
             own.aoi = drawing.burnt(area_in(own.aoi, own.aoi_layer, own.aoi_margin), operands[0])
         if own.min_area:
-            options = min_area_options(own.min_area, operands[0])
+            options = min_area_options(own.min_area, operands[0], drawing.placement)
             own.min_area = options.pop("min_area")
             rest += [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
     for flag in DRAWN.get(command, MAP_FLAGS):

@@ -25,6 +25,7 @@ from ._errors import BadInput
 from ._ground import library
 from ._layers import is_url
 from ._legends import Codebook, Legend
+from ._placement import Placement, index_as_geojson
 from ._polygons import ENDINGS, Features, is_polygons
 from ._redrawing import History
 from ._shapes import single_parts
@@ -45,6 +46,7 @@ class Drawing:
     smallest_on_top: bool = False
     trust_input: bool = False
     has_scores: bool = False
+    placement: Placement = Placement()
 
     def raster(self, drawn: str | Path, like: str | Path) -> Path:
         """The classes that a file gives the pixels of a raster."""
@@ -52,12 +54,12 @@ class Drawing:
 
     def features(self, drawn: str | Path, like: str | Path) -> Features:
         """Without a legend, the bands of a network's scores may name the classes."""
-        names = grid_of(like).band_names if self.has_scores and not self.legend else []
+        names = self.grid_of(like).band_names if self.has_scores and not self.legend else []
         legend = Codebook(tuple(zip(names, itertools.count()))) if len(names) > 1 else self.legend
         return Features(drawn, self.field, self.layer, legend, self.line_width)
 
     def burnt(self, features: Features, like: str | Path) -> Path:
-        grid = grid_of(like)
+        grid = self.grid_of(like)
         terms = features.blank(), grid.shape[1:], grid.georeference, self.smallest_on_top, self.trust_input
         key = features.digest(), features.crs, *terms, _native.__version__
 
@@ -67,6 +69,10 @@ class Drawing:
             features.burn(grid, raster, self.smallest_on_top, self.trust_input, history=history)
 
         return kept(features.name, key, make) / "drawn.tif"
+
+    def grid_of(self, like: str | Path) -> _native.Reader:
+        """For its size and its place alone, so the files of a huge raster are not listed."""
+        return self.placement.reader(like, is_only_a_grid=True)
 
     def scenes(self, folder: str) -> str | Path:
         """A folder of scenes like this one, in which all annotations are rasters."""
@@ -84,9 +90,15 @@ class Drawing:
         return linked(first, links) if first else folder
 
 
-def grid_of(like: str | Path) -> _native.Reader:
-    """For its size and its place alone, so the files of a huge raster are not listed."""
-    return _native.Reader(os.fspath(like), is_only_a_grid=True)
+def readable(name: str) -> str:
+    """The name by which the engine reads a raster, which is that of a copy in GeoJSON if it is a tile index."""
+    if (text := index_as_geojson(name)) is None:
+        return name
+
+    def make(folder: Path) -> None:
+        (folder / "index.geojson").write_text(text)
+
+    return str(kept(name, text, make) / "index.geojson")
 
 
 def name_for(key: Any) -> str:

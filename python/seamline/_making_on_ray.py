@@ -17,6 +17,7 @@ from ._errors import Error, Failed
 from ._interest import Interest
 from ._making import Input, Maker, Purpose, Task, read_window
 from ._networks import Head, Network, as_function, for_sending
+from ._placement import Placement
 from ._predictions import Plan, Predictions
 from ._torch import torch_threads
 
@@ -40,10 +41,11 @@ class WorkerSetup:
     interest: Any
     threads: int
     image: str | None
+    placement: Placement | None
 
 
 class Dealer:
-    """Ray runs a task again if its worker dies. Workers read a named image themselves, and are sent an array's windows."""
+    """Ray runs a task again if its worker dies. Workers read a named image by its `placement`, and are sent an array's windows."""
 
     def __init__(
         self,
@@ -51,7 +53,7 @@ class Dealer:
         network: Any,
         reader: _native.Reader,
         interest: Interest | None,
-        is_named: bool,
+        placement: Placement | None,
         workers: int | None,
         options: dict[str, Any],
     ) -> None:
@@ -60,9 +62,17 @@ class Dealer:
         options = {"max_calls": 0} | options
         self.remote = self.ray.remote(**options)(run_on_worker)
         sent, threads = self.ray.put(for_sending(network)), max(1, int(options["num_cpus"]))
-        image = reader.name if is_named else None
+        image = reader.name if placement else None
         self.setup = WorkerSetup(
-            uuid.uuid4().hex, store.name, store.plan, store.is_update, sent, self.ray.put(interest), threads, image
+            uuid.uuid4().hex,
+            store.name,
+            store.plan,
+            store.is_update,
+            sent,
+            self.ray.put(interest),
+            threads,
+            image,
+            placement,
         )
         self.read, self.workers = partial(read_window, store.plan, reader, interest), workers
         self.at_once, self.resize_at, self.group = 0, 0.0, 1
@@ -118,7 +128,7 @@ def run_on_worker(setup: WorkerSetup, tasks: list[Task], sent: dict[Window, Inpu
         loaded.clear()
         network, interest = importlib.import_module("ray").get([setup.network, setup.interest])
         network = as_function(network, Head(setup.plan.scores, setup.plan.network_output), setup.threads)
-        reader = _native.Reader(setup.image) if setup.image else None
+        reader = setup.placement.reader(setup.image) if setup.placement and setup.image else None
         if reader and reader.version != setup.plan.image_version:
             fix = "all must share it, and it must not change"
             raise Failed(f"a worker sees another {setup.image} than this process; {fix}")

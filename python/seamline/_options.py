@@ -25,7 +25,13 @@ class Options(TypedDict, total=False):
     weights: Union[Place, Weights, dict[str, Any]]
     scores: Literal["logits", "probabilities"]
     bands: Union[int, str, Sequence[int]]
+    asset: str
+    guide_asset: str
     trust_input: bool
+    # The grid that every input is resampled to
+    like: Union[Place, ArrayLike]
+    crs: Any
+    resolution: float
     # How to read vector files, which only this package does
     field: str
     layer: str

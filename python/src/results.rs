@@ -45,9 +45,12 @@ pub fn evaluate(
     legend: Option<&str>,
     threads: usize,
     is_trusted: bool,
+    grid: crate::raster::GridKeywords,
 ) -> PyResult<String> {
     seamline_raster::reread_store_settings();
-    let scores = python.detach(|| seamline_job::evaluate(&pairs, legend, threads.max(1), is_trusted)).map_err(raise)?;
+    let grid = crate::raster::grid_of(grid);
+    let scores =
+        python.detach(|| seamline_job::evaluate(&pairs, legend, &grid, threads.max(1), is_trusted)).map_err(raise)?;
     Ok(serde_json::json!(scores).to_string())
 }
 

@@ -61,8 +61,6 @@ def test_coarse_scores_are_to_be_enlarged_to_their_guide(name, rows):
     write("coarse.tif", COARSE, transform=TRANSFORM @ Affine.scale(8))
     guide = write("guide.tif", GUIDE[:, :rows])
     scores = follow(refusal("label", name, "--guide", guide, *LABEL), "fine.tif")
-    if rows < 160:
-        guide = follow(refusal("label", scores, "--guide", guide, *LABEL), "wide.tif")
     run("label", scores, "--guide", guide, *LABEL)
     assert rasters.read("map.tif").shape == (160, 192) and (rasters.read("map.tif") != 255).all()
 

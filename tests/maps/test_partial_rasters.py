@@ -41,8 +41,8 @@ def test_pins_may_cover_a_part_of_the_grid_and_reach_beyond_it(tmp_path, form, c
     assert label(tmp_path, model, "--pins", pins, "--window", "2,3,35x45").shows(pinned(*corner)[2:37, 3:48])
 
 
-def test_a_guide_must_cover_all_of_the_grid(tmp_path):
-    guide = write(tmp_path / "guide.tif", LOGITS[:, 1:])
+def test_a_guide_must_have_the_pixels_of_the_grid(tmp_path):
+    guide = write(tmp_path / "guide.tif", LOGITS[:, 1:], transform=moved(0.5, 0))
     assert "different grid" in refusal(tmp_path, write(tmp_path / "a.tif", LOGITS), "--guide", guide)
 
 

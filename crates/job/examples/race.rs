@@ -18,7 +18,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let lag = if is_blended { setting.parse().ok() } else { Some(1) };
     let config =
         LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
-    let scenes = SceneSource::describe(scenes, &Default::default(), Default::default())?.open()?;
+    let placing = &Default::default();
+    let reading = seamline_job::FeatureReading { bands: None, scores: None, is_trusted: false, placing };
+    let scenes = SceneSource::describe(scenes, &Default::default(), reading)?.open()?;
     let census = seamline_learn::Census::take(&scenes, &config, &[], &[], &seamline_learn::OneThread)?;
     let (plan, focus, _) =
         Plan::survey((&scenes, &census), &config, &[], None, false, &seamline_learn::OneThread, Isa::best())?;

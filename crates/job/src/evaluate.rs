@@ -39,15 +39,19 @@ struct Classes {
 pub fn evaluate(
     pairs: &[[String; 2]],
     legend: Option<&str>,
+    grid: &crate::GridChoice,
     threads: usize,
     is_trusted: bool,
 ) -> Result<Scores, InputError> {
     let classes = Classes::new(legend.map(|name| Legend::read(name, None)).transpose()?);
     let (mut counts, mut with_bare_255) = (Counts::default(), None);
     let mut names = classes.legend.as_ref().map(Legend::class_names).unwrap_or_default();
+    let placing = grid.placing()?;
     for [map, truth] in pairs {
         crate::model::refuse_vectors(truth)?;
-        let (map, truth) = (ImageFile::named(map)?, ImageFile::named(truth)?);
+        let map = ImageFile::named(map)?.placed(|map| placing.place_codes(map, None))?;
+        map.check_can_be_placed(&placing)?;
+        let truth = ImageFile::named(truth)?.placed(|truth| placing.place_codes(truth, map.raster()))?;
         [&map, &truth].into_iter().filter_map(ImageFile::raster).try_for_each(|it| it.check_codes(&mut names))?;
         let truth = truth.laid_on(&map)?;
         let mut map = ClassMap::open(&map, &classes)?;

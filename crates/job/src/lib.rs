@@ -62,8 +62,8 @@ pub use goal::{Goal, Settings};
 pub use likeness::Likeness;
 pub use model::Focus;
 pub use model::{
-    About, Form, GraphModel, GraphSurvey, Ground, ImageSource, KeptScores, Map, Model, Opened, Reading, SceneSource,
-    Survey, Weighted, WeightsFile, Window, read_graph_weights,
+    About, Form, GraphModel, GraphSurvey, GridChoice, Ground, ImageSource, KeptScores, Map, Model, Opened, Reading,
+    SceneSource, Survey, Weighted, WeightsFile, Window, read_graph_weights,
 };
 pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,

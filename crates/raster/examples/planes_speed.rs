@@ -28,7 +28,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (kind, side, isa): (ScoreKind, usize, _) = (kind.parse()?, side.parse()?, seamline_io::chosen_isa()?);
     let raster = kind.take(Raster::describe(scores)?, None, true)?;
-    let scored = Scored::describe(raster, kind, 2.0, Legend::default(), Some(Guide::describe(guide, 1.0, &|_| None)?))?;
+    let scored =
+        Scored::describe(raster, kind, 2.0, Legend::default(), Some(Guide::describe(Raster::describe(guide)?, 1.0)?))?;
     let (grid, all) = (scored.clone().scaled_for(Purpose::default())?.open(isa)?, scored.shape().rect());
     let corner = |length: usize| (length.saturating_sub(side) / 2 / TILE * TILE) as u64;
     let square = Rect { top: corner(all.height), left: corner(all.width), height: side, width: side };

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::{rects, side_by_side};
 
 /// No model's pixel depends on one that is further away than this.
-const REACH: u64 = 512;
+pub(crate) const REACH: u64 = 512;
 
 /// Parts of no more than this together are not worth a blob.
 const INLINE_BYTES_MAX: usize = 16 << 10;

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::class_names::{ClassNames, plain, spellings};
 use crate::model::network::{self, Filter, Network};
 use crate::read::Scrutiny;
-use crate::{BandList, BandOrder, Inputs, Legend, Raster, ScoreKind, ScoreRecipe, side_by_side};
+use crate::{BandList, BandOrder, Inputs, Legend, Placing, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// So many levels of folders below the scenes' own are searched for scenes that would be left out.
@@ -55,7 +55,7 @@ pub struct FeatureFiles {
 }
 
 /// How some features are to be taken.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy)]
 pub struct FeatureReading<'a> {
     /// The only bands of theirs that are read, if not all are.
     pub bands: Option<&'a BandList>,
@@ -63,6 +63,8 @@ pub struct FeatureReading<'a> {
     pub scores: Option<ScoreRecipe>,
     /// Whether they are taken even if they look like something else.
     pub is_trusted: bool,
+    /// How they are found, and the grid that they are read on.
+    pub placing: &'a Placing,
 }
 
 /// Scenes that have been checked, in the order of their names.
@@ -123,15 +125,44 @@ impl ImageFile {
     }
 
     fn describe(place: &Place) -> Result<ImageFile, InputError> {
-        ImageFile::describe_for(place, &|_| None)
+        ImageFile::describe_with(place, Raster::describe)
     }
 
-    fn describe_for(place: &Place, window: crate::Window) -> Result<ImageFile, InputError> {
+    /// `describe` is for a raster.
+    fn describe_with(
+        place: &Place,
+        describe: impl FnOnce(&str) -> Result<Raster, InputError>,
+    ) -> Result<ImageFile, InputError> {
         match place {
             Place::Path(path) if path.extension().is_some_and(|ending| ending == "npy") => {
                 ArrayFile::describe(path).map(ImageFile::Array)
             }
-            _ => Ok(ImageFile::Raster(Raster::describe_for(&place.to_string(), window)?.into())),
+            _ => Ok(ImageFile::Raster(describe(&place.to_string())?.into())),
+        }
+    }
+
+    /// Checks the guide of these features.
+    fn describe_guide(&self, name: &str, placing: &Placing, window: crate::Window) -> Result<ImageFile, InputError> {
+        ImageFile::describe_with(&Place::parse(name).map_err(InputError::Invalid)?, |name| match self.raster() {
+            Some(features) => placing.describe_guide(name, features, window),
+            None => Raster::describe_for(name, window),
+        })
+    }
+
+    /// Refuses an array that would have to be resampled.
+    pub fn check_can_be_placed(&self, placing: &Placing) -> Result<(), InputError> {
+        if self.raster().is_none() && placing.target.resamples() {
+            let why = "has no georeference, so it cannot be resampled; leave out --like, --crs and --resolution";
+            return Err(InputError::Invalid(format!("{} {why}", self.name())));
+        }
+        Ok(())
+    }
+
+    /// A raster as `place` leaves it. An array has no georeference, and stays as it is.
+    pub fn placed(self, place: impl FnOnce(Raster) -> Result<Raster, InputError>) -> Result<ImageFile, InputError> {
+        match self {
+            ImageFile::Raster(raster) => Ok(ImageFile::Raster(place(*raster)?.into())),
+            array => Ok(array),
         }
     }
 
@@ -202,10 +233,7 @@ impl ImageFile {
 
     /// See [`Raster::into_image`].
     fn into_image(self) -> Result<ImageFile, InputError> {
-        match self {
-            ImageFile::Raster(raster) => Ok(ImageFile::Raster(raster.into_image()?.into())),
-            array => Ok(array),
-        }
+        self.placed(Raster::into_image)
     }
 
     /// Thousands of scenes must fit in a job's description, and weights lie nowhere.
@@ -240,14 +268,19 @@ impl FeatureFiles {
     ) -> Result<FeatureFiles, InputError> {
         let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
         let place = parse(name)?;
-        let mut guide = guide.map(|name| ImageFile::describe_for(&parse(name)?, window)).transpose()?;
-        if crate::is_raster(name) {
-            return FeatureFiles::new(ImageFile::describe_for(&place, window)?, guide, reading, Scrutiny::Alone);
+        let guide_of =
+            |features: &ImageFile| guide.map(|name| features.describe_guide(name, reading.placing, window)).transpose();
+        if crate::is_raster(name) || crate::is_catalogue(name) {
+            let features = ImageFile::describe_with(&place, |name| reading.placing.describe(name, window))?;
+            let guide = guide_of(&features)?;
+            return FeatureFiles::new(features, guide, reading, Scrutiny::Alone);
         }
         let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
         let folder = parse(&seamline_io::full_path(name, fix)?)?;
         let missing = || InputError::Invalid(format!("{folder}/features.npy is missing; {fix}"));
         let features = ImageFile::find(&folder, "features")?.ok_or_else(missing)?;
+        let features = features.placed(|raster| reading.placing.place(raster))?;
+        let mut guide = guide_of(&features)?;
         if guide.is_none() {
             guide = ImageFile::find(&folder, "guide")?;
         }
@@ -327,6 +360,14 @@ impl FeatureFiles {
         if let ImageFile::Array(array) = &features {
             array.check_has_bands()?;
         }
+        features.check_can_be_placed(reading.placing)?;
+        let features = features.placed(|raster| reading.placing.place(raster))?;
+        let guide = match features.raster() {
+            Some(features) => {
+                guide.map(|it| it.placed(|guide| reading.placing.place_guide(guide, features))).transpose()?
+            }
+            None => guide,
+        };
         let features = match reading.bands {
             Some(bands) => ImageFile::Raster(features.into_raster()?.with_bands(bands, reading.is_trusted)?.into()),
             None => features,
@@ -402,9 +443,10 @@ impl SceneFiles {
         codes: Codes,
         reading: FeatureReading,
     ) -> Result<SceneFiles, InputError> {
-        let (place, guide) =
-            (Place::parse(mosaic).map_err(InputError::Invalid)?, guide.map(ImageFile::named).transpose()?);
-        let scene = Annotated::new(&place, ImageFile::named(mosaic)?, guide, ImageFile::named(annotations)?, reading)?;
+        let place = Place::parse(mosaic).map_err(InputError::Invalid)?;
+        let features = ImageFile::describe_with(&place, |name| reading.placing.describe(name, &|_| None))?;
+        let guide = guide.map(|name| features.describe_guide(name, reading.placing, &|_| None)).transpose()?;
+        let scene = Annotated::new(&place, features, guide, ImageFile::named(annotations)?, reading)?;
         SceneFiles { place, scenes: vec![scene], codes }.with_one_scale(reading)
     }
 
@@ -467,6 +509,7 @@ impl Annotated {
     ) -> Result<Annotated, InputError> {
         let FeatureFiles { features, guide, scores, filter } =
             FeatureFiles::new(features, guide, reading, Scrutiny::AmongScenes)?;
+        let annotations = annotations.placed(|codes| reading.placing.place_codes(codes, features.raster()))?;
         let annotations = annotations.laid_on(&features)?;
         let image = FeatureFiles {
             features: features.without_georef(),

@@ -27,7 +27,7 @@ fn planes_with_a_known_rim_are_the_same_and_need_no_neighbours_chunk() {
     }
     let open = || {
         let raster = ScoreKind::Probabilities.take(Raster::describe(&scores)?, None, true)?;
-        let guide = Guide::describe(&guide, 1.0, &|_| None)?;
+        let guide = Guide::describe(Raster::describe(&guide)?, 1.0)?;
         let scored = Scored::describe(raster, ScoreKind::Probabilities, 2.0, Legend::default(), Some(guide))?;
         scored.scaled_for(Purpose::default())?.open(Isa::best())
     };

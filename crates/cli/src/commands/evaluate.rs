@@ -25,6 +25,9 @@ pub struct Arguments {
     #[arg(long, value_name = "LEGEND.json")]
     legend: Option<String>,
 
+    #[command(flatten)]
+    grid: seamline_job::GridChoice,
+
     // Off by default, since such annotations are nearly always a mask of two classes, against which any map without the
     // second is all right. Turn it on if class 0 is really all that is annotated. See journal/refusing-by-look.md.
     /// Take the annotations as they are, even if they hold only 0 and 255
@@ -49,6 +52,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let scores = seamline_job::evaluate(
         pairs,
         arguments.legend.as_deref(),
+        &arguments.grid,
         threads_or_all(arguments.threads),
         arguments.trust_input,
     );

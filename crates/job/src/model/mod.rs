@@ -9,6 +9,7 @@ mod night;
 mod origin;
 mod packed;
 mod pixel_areas;
+mod placement;
 mod scenes;
 mod threads;
 mod warm_start;
@@ -33,6 +34,7 @@ use made::Made;
 pub use map::{Focus, Map};
 use map::{MapModel, MapReading};
 pub(crate) use packed::Packed;
+pub use placement::GridChoice;
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};
 pub use weighted::{Ground, ImageSource, Weighted};
@@ -164,6 +166,7 @@ pub enum Form {
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
+        let reading = &Reading { map: reading.map.with_guide_in(model), ..reading.clone() };
         reading.map.check()?;
         let drawn = [&reading.annotations, &reading.map.pins, &reading.map.aoi, &reading.map.previous];
         drawn.into_iter().flatten().try_for_each(|name| refuse_vectors(name))?;
@@ -181,7 +184,8 @@ impl Model {
 
     fn describe_any(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
         let temperature = goal.temperature(settings);
-        if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
+        let is_raster = seamline_raster::is_raster(model) || seamline_raster::is_catalogue(model);
+        if is_raster && goal != Goal::Learn && reading.weights.is_none() {
             return reading.map.scored(model, reading.purpose(temperature), reading.trust_input);
         }
         let mut plain = Model::describe_plain(model, reading, goal, settings)?;
@@ -194,6 +198,12 @@ impl Model {
         }
         if matches!(plain, Model::Scenes(_) | Model::Weighted(_)) {
             rest.bands = None;
+        } else if rest.grid().is_made() || rest.asset.is_some() || rest.guide_asset.is_some() {
+            let why = "is no raster, so it takes no --like, --crs, --resolution or --asset; leave that out";
+            return Err(InputError::Invalid(format!("{model} {why}")));
+        }
+        if matches!(plain, Model::Scenes(_)) {
+            (rest.like, rest.crs, rest.resolution, rest.asset, rest.guide_asset) = Default::default();
         }
         match plain {
             Model::Scenes(_) if reading.annotations.is_some() => {

@@ -7,8 +7,17 @@ use serde_json::{Value, json};
 use crate::output::Index;
 
 /// These keys of a model's reading name its files or their versions, which may change.
-const INPUTS: [&str; 7] =
-    ["input", "input_version", "pins", "pins_digest", "aoi_digest", "aoi_version", "previous_digest"];
+const INPUTS: [&str; 9] = [
+    "input",
+    "input_version",
+    "like",
+    "resampling",
+    "pins",
+    "pins_digest",
+    "aoi_digest",
+    "aoi_version",
+    "previous_digest",
+];
 
 /// These name files too, which may change but neither come nor go.
 const LASTING_INPUTS: [&str; 3] = ["guide", "aoi", "previous"];

@@ -51,8 +51,8 @@ struct Clipped {
 
 impl Area {
     /// Checks the raster `name` against the model, which has this name and lies on this grid.
-    pub fn describe(name: &str, model: &str, grid: &Header) -> Result<Area, InputError> {
-        let mask = Raster::describe(name)?.laid_on(grid, model)?;
+    pub fn describe(name: &str, model: &str, grid: &Header, resamples: bool) -> Result<Area, InputError> {
+        let mask = crate::Target::describe_codes(name, model, grid, resamples)?;
         let (opened, mut squares) = (mask.opened()?, Vec::new());
         let side = Coverage::side_for(grid.extent());
         for square in rects::parts(grid.extent(), side, side) {

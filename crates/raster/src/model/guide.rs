@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::scale::{WINDOW, sample_contrast};
 use super::{Edges, PATCH_PIXELS};
-use crate::{Raster, Window, rects, side_by_side};
+use crate::{Raster, rects, side_by_side};
 
 const READERS_MAX: u64 = 4;
 const FAR_APART_SIDE_MIN: u64 = 8192;
@@ -36,7 +36,8 @@ const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
 /// The image at whose edges smoothing gives way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Guide {
-    pub(super) raster: Raster,
+    /// The image.
+    pub raster: Raster,
     /// The sharpness over `4m`.
     pub(super) sharpness: f64,
     /// That `m`.
@@ -46,13 +47,13 @@ pub struct Guide {
 
 impl Guide {
     /// Checks an image, and takes a sample of it. Its pixels must turn out to be those of the scores.
-    pub fn describe(name: &str, sharpness: f64, window: Window) -> Result<Guide, InputError> {
+    pub fn describe(raster: Raster, sharpness: f64) -> Result<Guide, InputError> {
         if !(0.0..=1e6).contains(&sharpness) {
             return Err(InputError::Invalid(format!(
                 "the sharpness is {sharpness}; give a number from 0 up, such as 8"
             )));
         }
-        let raster = Raster::describe_for(name, window)?.into_image()?;
+        let raster = raster.into_image()?;
         let image = raster.opened()?;
         // The sample is read before any job is admitted.
         let reader_bytes = raster.reading_bytes.saturating_add(raster.header.pixels_bytes(WINDOW * WINDOW));
@@ -108,8 +109,8 @@ impl Guide {
     }
 
     /// The same without the sample, for a model that is to be [calibrated](super::Scored::calibrate).
-    pub fn uncalibrated(name: &str, window: Window) -> Result<Guide, InputError> {
-        Ok(Guide { raster: Raster::describe_for(name, window)?.into_image()?, sharpness: 0.0, mean_square: 0.0 })
+    pub fn uncalibrated(raster: Raster) -> Result<Guide, InputError> {
+        Ok(Guide { raster: raster.into_image()?, sharpness: 0.0, mean_square: 0.0 })
     }
 
     /// Where the guide has no data, it shows no edge. Edges that do not lie `within` the second rectangle are left as they are.

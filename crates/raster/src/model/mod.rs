@@ -114,6 +114,10 @@ impl ScoreKind {
         window: Option<Rect>,
         scrutiny: Scrutiny,
     ) -> Result<Raster, InputError> {
+        if raster.is_warped() {
+            let take = |layer, window| self.take_with(layer, window, scrutiny);
+            return raster.with_each_layer(self == ScoreKind::Logits, window, &take);
+        }
         let raster = if self == ScoreKind::Probabilities { raster.with_certain_booleans() } else { raster };
         self.check_bands(&raster)?;
         raster.into_scores(self == ScoreKind::Logits, window, scrutiny)
@@ -233,8 +237,9 @@ impl Scored {
         // An array that is lent is in memory already.
         let pixels = if self.raster.stored_bytes > 0 { self.shape().pixels().min(PLANES_BYTES_MAX) } else { 0 };
         let planes = (self.cells_bytes(pixels) + 2 * size_of::<u32>() as u64 * pixels).min(PLANES_BYTES_MAX);
-        let in_strips = if self.raster.block_pixels == 0 { self.raster.cache_bytes() } else { 0 };
-        let own = self.cells_bytes(self.raster.waiting_pixels()).max(planes).max(in_strips);
+        let is_kept_decoded = self.raster.block_pixels == 0 || self.raster.is_warped();
+        let decoded = if is_kept_decoded { self.raster.cache_bytes() } else { 0 };
+        let own = self.cells_bytes(self.raster.waiting_pixels()).max(planes).max(decoded);
         own.saturating_add(self.guide.as_ref().map_or(0, guide))
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::quantise::FLOOR;
 use super::wrapping::{Offsets, delegate};
 use crate::read::Opened;
-use crate::{Header, Legend, Raster, Stamps, rects};
+use crate::{Legend, Raster, Stamps, rects};
 
 /// The most rows and columns whose offset is found at a time.
 const PART: (usize, usize) = (8, 64);
@@ -43,11 +43,6 @@ struct Pinned {
 }
 
 impl Pins {
-    /// Checks the raster `name` against the model, which has this name and lies on this grid.
-    pub fn describe(name: &str, model: &str, grid: &Header) -> Result<Pins, InputError> {
-        Raster::describe(name)?.laid_on(grid, model).map(Pins)
-    }
-
     /// The grid in which a pinned pixel's other classes are ruled out. A hole that was not [filled](Pins::fill) stays one. The temperature is in
     /// the grid's units.
     pub fn hold(

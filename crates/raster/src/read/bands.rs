@@ -31,6 +31,8 @@ pub(super) struct BandSink<'a> {
     stored_as: (Element, Option<f64>),
     /// Whether it takes each of the bands that are still to come. It takes any beyond these.
     is_taken: std::vec::IntoIter<bool>,
+    /// Which pixels have data, if no value says so.
+    mask: Option<Vec<bool>>,
     take: &'a mut Take<'a>,
 }
 
@@ -38,11 +40,22 @@ type Take<'a> = dyn FnMut(Band<'_>, (Element, Option<f64>), &[Nodata]) + 'a;
 
 impl<'a> BandSink<'a> {
     fn new(wants_bytes: bool, take: &'a mut Take<'a>) -> BandSink<'a> {
-        BandSink { rules: Vec::new(), wants_bytes, stored_as: (Element::U8, None), is_taken: Default::default(), take }
+        BandSink {
+            rules: Vec::new(),
+            wants_bytes,
+            stored_as: (Element::U8, None),
+            is_taken: Default::default(),
+            mask: None,
+            take,
+        }
     }
 
     pub fn take_only(&mut self, is_taken: &[bool]) {
         self.is_taken = Vec::from(is_taken).into_iter();
+    }
+
+    pub fn mask_with(&mut self, valid: Vec<bool>) {
+        self.mask = Some(valid);
     }
 
     pub fn heed(&mut self, rule: Nodata) {
@@ -82,7 +95,11 @@ impl Opened {
             }
             take(band);
         };
-        let is_read = self.source.values.each_band(rect, &mut BandSink::new(true, &mut both))?;
+        let mut sink = BandSink::new(true, &mut both);
+        let is_read = self.source.values.each_band(rect, &mut sink)?;
+        if let Some(valid) = sink.mask {
+            return Ok(Some(WithData::These(valid)));
+        }
         Ok(is_read.then(|| tally.map_or(WithData::UnlessAllZero, |tally| WithData::These(tally.into_valid()))))
     }
 
@@ -108,8 +125,9 @@ impl Opened {
                 },
             );
         };
-        if self.source.values.each_band(rect, &mut BandSink::new(false, &mut convert))? {
-            pixels.valid = tally.expect("a raster has a band").into_valid();
+        let mut sink = BandSink::new(false, &mut convert);
+        if self.source.values.each_band(rect, &mut sink)? {
+            pixels.valid = sink.mask.unwrap_or_else(|| tally.expect("a raster has a band").into_valid());
             return self.check_precision(rect, pixels, [1, rect.area()]);
         }
         let mut together = Pixels::default();

@@ -20,6 +20,9 @@ struct Selected {
 impl Raster {
     /// This raster with only these bands. Unless it `is_trusted`, it is refused if its mask looks like data.
     pub fn with_bands(self, bands: &BandList, is_trusted: bool) -> Result<Raster, InputError> {
+        if self.is_warped() {
+            return self.with_each_layer(false, None, &|layer, _| layer.with_bands(bands, is_trusted));
+        }
         let own = self.header.bands;
         if let Some(place) = bands.places().iter().find(|&&place| place >= own) {
             let alpha =
@@ -43,7 +46,8 @@ impl Raster {
 
     /// The only bands of its files that it shows, if some were selected.
     pub fn bands(&self) -> Option<BandList> {
-        self.bands.as_ref().and_then(|_| BandList::of(self.shown_bands()))
+        let first = self.on_own_grids().next()?;
+        first.bands.as_ref().and_then(|_| BandList::of(first.shown_bands()))
     }
 
     /// The bands that it shows, by their places in its files.

@@ -83,6 +83,9 @@ impl Stamps {
 impl Raster {
     /// One for each of its files. This reads none of them.
     pub fn stamps(&self) -> Result<Stamps, InputError> {
+        if let Some(warp) = &self.version.warp {
+            return warp.stamps(Raster::stamps);
+        }
         if self.version.manifest.is_none() {
             let whole = (self.header.extent(), Stamp::of(&(self.version.stamp, self.view)).into());
             return Ok(Stamps::of_parts(self.change_times().into_iter().chain([whole])));
@@ -93,6 +96,9 @@ impl Raster {
 
     /// One for the stored bytes of each block, whatever file holds them.
     pub fn block_stamps(&self) -> Result<Stamps, InputError> {
+        if let Some(warp) = &self.version.warp {
+            return warp.stamps(Raster::block_stamps);
+        }
         let opened = self.opened()?;
         Ok(self.salted(&opened, opened.source.values.stamps(true)?))
     }
@@ -189,7 +195,11 @@ impl Raster {
         let blank = BTreeSet::from_iter(side_by_side(&repeated, READERS, is_blank)?.into_iter().flatten());
         blocks.retain(|&(rect, stamp)| !blank.contains(&(stamp, rect.height, rect.width)));
         if blocks.iter().map(|(rect, _)| rect.area()).sum::<usize>() > READ_PIXELS_MAX {
-            return Ok(self.salted(&opened, has_blocks.then_some(blocks)));
+            return if self.is_warped() {
+                self.block_stamps()
+            } else {
+                Ok(self.salted(&opened, has_blocks.then_some(blocks)))
+            };
         }
         let corners = blocks.iter().flat_map(|&(rect, _)| rects::cells(rect, cell, cell)).map(|it| (it.top, it.left));
         let cells =

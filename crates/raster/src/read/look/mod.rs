@@ -34,6 +34,9 @@ pub(crate) enum Scrutiny {
 impl Raster {
     /// This raster as a guide or as features. Where an RGBA image is clear, it has no data.
     pub fn into_image(self) -> Result<Raster, InputError> {
+        if self.is_warped() {
+            return self.with_each_layer(false, None, &|layer, _| layer.into_image());
+        }
         let is_a_mask = self.alpha_is_a_mask()?;
         let alpha = (is_a_mask == Some(true)).then_some(AlphaBand::MaskAndBand);
         let is_opaque = is_a_mask == Some(false) && self.header.doubts.has_yielding_files;
@@ -55,7 +58,7 @@ impl Raster {
 
     /// Refuses a raster that would lose a band because that is called alpha.
     pub(crate) fn check_alpha(&self) -> Result<(), InputError> {
-        self.judge(alpha::of_mask(self)?)
+        self.on_own_grids().try_for_each(|raster| raster.judge(alpha::of_mask(raster)?))
     }
 
     /// Refuses an image whose numbers mean nothing without its palette. Those of a map that names its classes do.
@@ -67,6 +70,9 @@ impl Raster {
 
     /// Refuses a raster whose map would lose its place, or whose data would be taken for holes.
     pub fn check_look(&self) -> Result<(), InputError> {
+        if self.is_warped() {
+            return self.on_own_grids().try_for_each(Raster::check_look);
+        }
         if let Some(why) = self.header.doubts.unplaced {
             return Err(self.refusal(Mistake::Unplaced { why, how_to_warp: self.how_to_warp(&self.place.for_gdal()) }));
         }
@@ -140,7 +146,7 @@ impl Raster {
     /// Refuses the probabilities of some scenes if one is a band of low bytes, and none shows that those are out of 255.
     pub(crate) fn check_shared_scale<'a>(scenes: impl Iterator<Item = &'a Raster>) -> Result<(), InputError> {
         let mut outcome = Ok(());
-        for raster in scenes.filter(|it| it.header.bands == 1 && it.header.is_whole) {
+        for raster in scenes.flat_map(Raster::on_own_grids).filter(|it| it.header.bands == 1 && it.header.is_whole) {
             let (image, mut bytes) = (raster.opened()?, OneByte::new(&raster.header));
             if !raster.sample(&image, None, &mut [&mut bytes])? && bytes.verdict().lacks_scale() {
                 raster.read_on(&image, &mut bytes)?;

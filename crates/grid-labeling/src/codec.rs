@@ -13,7 +13,7 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub(crate) fn compress(bytes: &[u8]) -> Bytes {
+pub fn compress(bytes: &[u8]) -> Bytes {
     COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("compression in memory").into_boxed_slice().into()
 }
 
@@ -23,11 +23,11 @@ pub(crate) fn set_compression_level(level: i32) {
 }
 
 /// The most bytes that [`compress`] gives.
-pub(crate) fn compressed_max(bytes: usize) -> usize {
+pub fn compressed_max(bytes: usize) -> usize {
     zstd::zstd_safe::compress_bound(bytes)
 }
 
-pub(crate) fn decompress(bytes: &[u8]) -> Vec<u8> {
+pub fn decompress(bytes: &[u8]) -> Vec<u8> {
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
     size.map_or(Vec::new(), |size| inflate(bytes, size as usize).expect("a record of this version"))
 }

@@ -15,7 +15,7 @@ pub struct Directive {
 
 impl Directive {
     /// What the tiles aim at, in a job of this tolerance.
-    pub(crate) fn tolerance(&self, tolerance: f64) -> f64 {
+    pub fn tolerance(&self, tolerance: f64) -> f64 {
         tolerance / f64::from(1 << self.halvings.len())
     }
 

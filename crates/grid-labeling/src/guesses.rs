@@ -20,7 +20,7 @@ type Slot = Arc<OnceLock<Result<Bytes, InputError>>>;
 type SeamName = (TileId, bool);
 
 #[derive(Default)]
-pub(crate) struct Guesses(Mutex<Waiting>);
+pub struct Guesses(Mutex<Waiting>);
 
 #[derive(Default)]
 struct Waiting {

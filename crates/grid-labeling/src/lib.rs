@@ -111,22 +111,28 @@ mod assembler;
 mod audit;
 mod cells;
 mod certificate;
-mod codec;
+#[doc(hidden)]
+pub mod codec;
 mod config;
-mod directive;
+#[doc(hidden)]
+pub mod directive;
 mod flats;
-mod guesses;
+#[doc(hidden)]
+pub mod guesses;
 mod interior;
 mod labeling;
 mod labels;
 mod limits;
 mod opening;
-mod output;
+#[doc(hidden)]
+pub mod output;
 mod penalty;
-mod policy;
+#[doc(hidden)]
+pub mod policy;
 mod proof;
 mod replay;
-mod schedule;
+#[doc(hidden)]
+pub mod schedule;
 mod seam;
 mod seam_messages;
 mod simd;
@@ -138,7 +144,8 @@ mod tree;
 mod trust;
 mod units;
 pub mod update;
-mod wake;
+#[doc(hidden)]
+pub mod wake;
 
 pub use assembler::{ProofAssembler, SeamProver};
 pub use audit::{Audit, AuditError, audit};

@@ -14,7 +14,7 @@ use crate::proof::Statement;
 
 /// What a replay must know of a tile's visits, besides the model.
 #[derive(Default)]
-pub(crate) struct History {
+pub struct History {
     /// The round of the last, and what it was told.
     pub round: Round,
     pub directive: Directive,
@@ -70,12 +70,12 @@ const STATEMENT_TAG: &[u8] = b"T";
 const RECEIPT_BYTES: usize = 200;
 
 /// The most bytes in the output of a tile, besides its advice.
-pub(crate) fn bytes_max(pixels: usize) -> usize {
+pub fn bytes_max(pixels: usize) -> usize {
     codec::compressed_max(pixels) + RECEIPT_BYTES
 }
 
 /// The record that a visit leaves.
-pub(crate) fn record<B: Serialize, N: Serialize>(
+pub fn record<B: Serialize, N: Serialize>(
     history: History,
     borders: Vec<B>,
     note: N,

@@ -15,7 +15,7 @@ use crate::trust::Trust;
 /// A *visit* is a round in which a tile works on its pixels. The one that follows the solution of a flat area on cells
 /// is its *lift*.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Schedule {
+pub struct Schedule {
     /// The effort of round 1, which is all that most tiles need.
     pub first_visit: Effort,
     /// Before its first visit, a tile guesses each seam's multipliers by solving a strip that lies over the
@@ -69,7 +69,7 @@ pub(crate) struct Schedule {
 
 /// What one call of [`solve`](crate::solve::solve) aims at, and may spend.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Effort {
+pub struct Effort {
     /// The solve ends once its local gap is within this fraction of what the tolerance allows. The rest is left for the
     /// seams.
     pub aim: f64,
@@ -95,7 +95,7 @@ pub(crate) struct Effort {
 /// Under each variant, a solve that misses its aim ends with expansion moves if at most an eighth of the blocks are
 /// awake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Moves {
+pub enum Moves {
     /// The labeling takes from each rounding the connected areas that are better.
     Quick,
     /// Each rounding is improved row by row and column by column, and fused with the labeling by a minimum cut.
@@ -208,6 +208,6 @@ impl Schedule {
 }
 
 /// A fraction of an energy. One multiplication rounds the same way on every processor.
-pub(crate) fn share(fraction: f64, energy: i64) -> i64 {
+pub fn share(fraction: f64, energy: i64) -> i64 {
     (fraction * energy.max(0) as f64) as i64
 }

@@ -6,7 +6,7 @@
 /// Under full trust no move can raise the energy, but no area that spans a seam can change either, since each tile
 /// alone would pay for the whole boundary. Messages tell what the neighbour could do in return, but leave ties open.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Trust(pub u32);
+pub struct Trust(pub u32);
 
 impl Trust {
     pub const BITS: u32 = 3;

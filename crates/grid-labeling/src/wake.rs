@@ -24,7 +24,7 @@ pub struct Balance {
 
 impl Balance {
     /// The gap beyond what is allowed. Below 0, it is a surplus.
-    pub(crate) fn debt(self, tolerance: f64) -> i64 {
+    pub fn debt(self, tolerance: f64) -> i64 {
         self.gap - share(tolerance, self.energy - self.gap)
     }
 
@@ -44,7 +44,7 @@ impl Add for Balance {
 
 /// How long a gap has stood still.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub struct Progress {
     /// The gap when it last moved, and when it last moved up.
     mark: i64,
     peak: i64,
@@ -68,7 +68,7 @@ impl Progress {
 
 /// Where a tile stands in the schedule.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub struct Standing {
     /// Its visits so far, the round of the last, and the progress of its debt from one to the next.
     pub visits: u32,
     pub visit_round: Round,
@@ -82,7 +82,7 @@ pub(crate) struct Standing {
 
 /// What a tile has of flat areas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Flat {
+pub enum Flat {
     #[default]
     None,
     Some,
@@ -107,7 +107,7 @@ pub struct Surroundings {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Action {
+pub enum Action {
     Sleep,
     /// It has a visit to make in a later round. A tile that slept might not be asked again.
     Wait,
@@ -118,7 +118,7 @@ pub(crate) enum Action {
 
 /// What a tile knows when a round begins.
 #[derive(Clone, Copy)]
-pub(crate) struct Situation<'a> {
+pub struct Situation<'a> {
     pub schedule: &'a Schedule,
     pub tolerance: f64,
     pub standing: Standing,

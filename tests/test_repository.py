@@ -18,6 +18,7 @@ MAY_USE = {
     "model": set(),
     "wavefront": {"model"},
     "grid-labeling": {"model", "wavefront"},
+    "series": {"model", "wavefront", "grid-labeling"},
     "region-graphs": {"model"},
     "grid-marginals": {"model"},
     "learn": {"model", "region-graphs", "grid-marginals"},
@@ -28,7 +29,7 @@ MAY_USE = {
     "publish": {"io", "store"},
     "raster": {"model", "io", "store", "publish"},
     "products": {"model", "io", "raster"},
-    "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
+    "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "series", "io"},
     "upgrade": {"learn", "protocol"},
     "node": {"model", "protocol", "import", "io", "job", "publish", "store", "upgrade"},
     "cli": {"publish", "learn", "model", "grid-labeling", "io", "job", "node"},
@@ -37,7 +38,7 @@ MAY_USE = {
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
-PURE = ("model", "wavefront", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol", "import")
+PURE = ("model", "wavefront", "series", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol", "import")
 PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand fearless_simd memchr postcard rmp-serde serde serde_json smallvec thiserror twox-hash zstd".split())
 
 # What a crate's own code may not reach in the standard library. A `Duration` is a number, not a clock.

@@ -20,7 +20,17 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 CARGO = ["cargo", "test", "--workspace", "--locked"]
-WITHOUT_CLOCKS = {"model", "wavefront", "grid-labeling", "grid-marginals", "region-graphs", "learn", "protocol", "sim"}
+WITHOUT_CLOCKS = {
+    "model",
+    "wavefront",
+    "grid-labeling",
+    "series",
+    "grid-marginals",
+    "region-graphs",
+    "learn",
+    "protocol",
+    "sim",
+}
 # A program prints a line whenever a test ends. One that has printed nothing for this long hangs.
 HANG_SECONDS = 1800
 INTERRUPTED = threading.Event()

@@ -141,7 +141,8 @@ mod sparse;
 mod split;
 mod subproblem;
 mod tree;
-mod trust;
+#[doc(hidden)]
+pub mod trust;
 mod units;
 pub mod update;
 #[doc(hidden)]

@@ -1,0 +1,32 @@
+//! A tile's output. It holds one for each date, in the form that a job of a single date gives.
+
+use bytes::Bytes;
+use seamline_grid_labeling::output::{self, History};
+use seamline_model::report::Digest;
+use seamline_model::{Label, Rect, codec};
+
+/// From each date's labels, row by row, and the gap inside the tile.
+pub(crate) fn encode(labels: &[Vec<Label>], gap: f32) -> Bytes {
+    let of_date = |labels: &Vec<Label>| output::record(History::default(), Vec::<()>::new(), (), gap, labels).output;
+    codec::encode(&Vec::from_iter(labels.iter().map(of_date)))
+}
+
+/// One date's part of a tile's output, which can be read like that of a job of a single date. Dates count from 0.
+pub fn output_of_date(output: &[u8], date: usize) -> Option<&[u8]> {
+    postcard::from_bytes::<Vec<&[u8]>>(output).ok()?.get(date).copied()
+}
+
+/// A tile's labels on one date, row by row. `None` if this is not the output of such a tile.
+pub fn decode_labels(output: &[u8], rect: Rect, date: usize) -> Option<Vec<Label>> {
+    output::decode_labels(output_of_date(output, date)?, rect)
+}
+
+/// The gap inside a tile, over all its dates.
+pub fn decode_gap(output: &[u8]) -> Option<f32> {
+    output::decode_gap(output_of_date(output, 0)?)
+}
+
+/// What a tile's labels on one date add to the digest of a series. A pixel without data has the label 0.
+pub fn digest_of(tile: Rect, date: usize, labels: &[Label]) -> Digest {
+    Digest::of(&codec::encode(&(tile, date as u64)), labels)
+}

@@ -6,7 +6,7 @@
 //! Weights that correct a network are blended with its own scores, and their edges with weak ones, by the [trust](crate::gate):
 //!
 //! ```text
-//! model = fallback + trust * (gain * learned - fallback)
+//! model = fallback + trust * (gain * learned - fallback) + biases * (1 + trust) / 2
 //! ```
 
 use std::sync::Arc;
@@ -83,6 +83,8 @@ struct Weighted {
     trust: Option<Trust>,
     /// What the learned scores are multiplied by, if they are blended with a network's.
     gain: Option<f32>,
+    /// What is added to the blend, if anything.
+    biases: Vec<f32>,
     penalty: Option<Vec<u32>>,
     shape: Shape,
     isa: Isa,
@@ -215,6 +217,7 @@ impl Weights {
             strengths: by_trust,
             trust: gate.map(|gate| gate.over(&image, isa)),
             gain: gate.and_then(|gate| gate.fallback.as_ref()).map(|fallback| fallback.gain),
+            biases: gate.and_then(|gate| gate.fallback.as_ref()).map_or(Vec::new(), |it| it.biases.clone()),
             penalty: table.as_deref().map(whole),
             weights: self.clone(),
             image,
@@ -298,6 +301,31 @@ fn blend(
             let blended = finite(given[i] + f32::from(trust[i]) / 255.0 * (corrected - given[i]));
             let blended = if trust[i] > 0 { blended } else { given[i] };
             scores[i] = if valid[i] { blended } else { scores[i] };
+        }
+    }
+}
+
+/// Adds the biases to the blended scores of a square. The best learned class keeps its score, as in [`blend`].
+#[inline(always)]
+fn add_biases(
+    scores: &mut [Plane<f32>],
+    biases: &[f32],
+    is_learned: &[bool],
+    (trust, valid): (&Plane<u8>, &Plane<bool>),
+) {
+    let learned = || (0..biases.len()).filter(|&label| is_learned[label]);
+    let (mut shares, mut before, mut after) = ([0.0; AREA], [f32::MIN; AREA], [f32::MIN; AREA]);
+    for i in 0..AREA {
+        shares[i] = if valid[i] { 0.5 + f32::from(trust[i]) / 510.0 } else { 0.0 };
+    }
+    for label in learned() {
+        raise(&mut before, &scores[label]);
+        scores[label].iter_mut().zip(&shares).for_each(|(score, share)| *score += share * biases[label]);
+        raise(&mut after, &scores[label]);
+    }
+    for label in learned() {
+        for i in 0..AREA {
+            scores[label][i] -= after[i] - before[i];
         }
     }
 }
@@ -396,7 +424,9 @@ impl Weighted {
                         network.push(square(&band[index(*around, y, x)..], around.width, size));
                     }
                     let trust = square(&shares.trust[index(shares.rect, y, x)..], shares.rect.width, size);
-                    blend(scores, gain, &network, &is_learned, (&trust, &flags_of(&holes.map(|row| !row))));
+                    let valid = flags_of(&holes.map(|row| !row));
+                    blend(scores, gain, &network, &is_learned, (&trust, &valid));
+                    add_biases(scores, &self.biases, &is_learned, (&trust, &valid));
                 });
                 rule_out(scores, &shares.ruled_out, part.width, place);
             }

@@ -26,6 +26,8 @@ const EPOCHS: usize = 30;
 const STEPS_MAX: usize = 4000;
 /// The first step's size. It falls linearly to 0.
 const RATE: f32 = 0.01;
+/// An example's noise is a stretch of a fixed table, which can begin at so many places.
+const NOISE_PLACES: usize = 1 << 13;
 
 pub struct Perceptron {
     pub hidden: Vec<Linear>,
@@ -45,13 +47,14 @@ impl Perceptron {
     }
 
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss. Its scores are
-    /// added to the `offsets`, `[example][label]`, if there are any.
+    /// added to the `offsets`, `[example][label]`, if there are any. Each time that it sees an example, the features get
+    /// fresh `noise` of that deviation.
     pub fn train(
         (examples, offsets): (&Examples, &[f32]),
         runs: &[Run],
         allowed_classes: &AllowedClasses,
         hidden_units: usize,
-        decay: f32,
+        (decay, noise): (f32, f32),
         seed: u64,
         isa: Isa,
     ) -> Perceptron {
@@ -67,6 +70,8 @@ impl Perceptron {
         let means = mean_features(examples);
         let mut first = Layer::new(width, hidden_units, &mut random);
         let mut second = Layer::new(hidden_units, labels, &mut random);
+        let mut jitter = Random(!seed);
+        let noises: Vec<f32> = (0..NOISE_PLACES + width).map(|_| noise * jitter.bell()).collect();
         let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
@@ -75,7 +80,8 @@ impl Perceptron {
                 let (example, given) = pool[random.next() as usize % pool.len()];
                 *annotation = (given, example);
                 let centred = examples.features(example).iter().zip(&means).map(|(feature, mean)| feature - mean);
-                inputs[place * width..].iter_mut().zip(centred).for_each(|(input, feature)| *input = feature);
+                let noisy = centred.zip(&noises[jitter.next() as usize % NOISE_PLACES..]);
+                inputs[place * width..].iter_mut().zip(noisy).for_each(|(input, (own, noise))| *input = own + noise);
             }
             let mut units = first.forward(&inputs, isa);
             units.iter_mut().for_each(|unit| *unit = unit.max(0.0));
@@ -229,5 +235,10 @@ impl Random {
     fn next(&mut self) -> u32 {
         self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         (self.0 >> 32) as u32
+    }
+
+    /// About normal, with a deviation of 1.
+    fn bell(&mut self) -> f32 {
+        (0..3).map(|_| self.next() as i32 as f32 / i32::MAX as f32).sum()
     }
 }

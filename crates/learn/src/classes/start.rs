@@ -23,9 +23,15 @@ const CANDIDATES: [Classifier; 6] = [
     Classifier::Discriminant { shrinkage: 1.0 },
     Classifier::Discriminant { shrinkage: 0.01 },
     Classifier::Perceptron { units: UNITS_MAX / 2, decay: 1e-2 },
-    Classifier::Perceptron { units: UNITS_MAX, decay: 2e-3 },
+    MIDDLING,
     Classifier::Perceptron { units: UNITS_MAX, decay: 2e-4 },
 ];
+/// Folds amid the same places flatter a correction that knows those places by heart. Noise in its features keeps it from
+/// that, so this one takes the place of the perceptron with middling decay, and wins a close call. More units or members
+/// would only cost time. See journal/beating-boosted-trees.md.
+const NOISY: Classifier = Classifier::NoisyPerceptron { units: 48, decay: 2e-4, noise: 0.2 };
+const NOISY_MEMBERS: u64 = 2;
+const MIDDLING: Classifier = Classifier::Perceptron { units: UNITS_MAX, decay: 2e-3 };
 /// The share of errors that a candidate must save in order to replace an earlier one.
 const GAIN_MIN: f64 = 0.01;
 /// With fewer examples for each weight, held-out runs are too much like the others to show what a perceptron has learned
@@ -49,6 +55,7 @@ const STRETCHES_FOR_SCORES: usize = 8;
 pub enum Classifier {
     Discriminant { shrinkage: f64 },
     Perceptron { units: usize, decay: f64 },
+    NoisyPerceptron { units: usize, decay: f64, noise: f64 },
 }
 
 /// What cross-validation chose.
@@ -106,10 +113,12 @@ impl Start {
         let offsets = if corrects { evaluate(network, &examples.values, examples.len(), isa) } else { Vec::new() };
         let data = Data { examples, allowed_classes, network, offsets };
         let examples_per_weight = if may_add_units { Perceptron::examples_per_weight(examples) } else { 0 };
+        let has_noise = corrects && may_add_units;
         let may_add_units = corrects || examples_per_weight >= ENOUGH_EXAMPLES;
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
+        let candidates = CANDIDATES.map(|candidate| if has_noise && candidate == MIDDLING { NOISY } else { candidate });
         let mut candidates: Vec<_> =
-            CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
+            candidates.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
         // The last of these is the whole sample, with nothing held out.
         let folds = workers::map(workers, &Vec::from_iter(0..=FOLDS), |&fold| {
             let (seen, held_out) = examples.split(fold, if corrects { STRETCHES_FOR_SCORES } else { 1 });
@@ -125,16 +134,18 @@ impl Start {
         });
         trials.iter().zip(validations).for_each(|(&(_, at), validation)| candidates[at].1.merge(validation));
         let loss = |(candidate, validation): &(Classifier, Validation)| {
-            let is_perceptron = matches!(candidate, Classifier::Perceptron { .. });
+            let is_perceptron = !matches!(candidate, Classifier::Discriminant { .. });
             let is_favoured = is_perceptron == (corrects || examples_per_weight >= PLENTY_OF_EXAMPLES);
-            if is_favoured { validation.error_rate() } else { HANDICAP * validation.error_rate() }
+            let handicap = |is_favoured: bool| if is_favoured { 1.0 } else { HANDICAP };
+            handicap(is_favoured) * handicap(!has_noise || *candidate == NOISY) * validation.error_rate()
         };
         let (classifier, held_out) = candidates
             .into_iter()
             .reduce(|best, next| if loss(&next) < (1.0 - GAIN_MIN) * loss(&best) { next } else { best })
             .expect("there are candidates");
 
-        let members = (Perceptron::members(examples), workers);
+        let members =
+            (Perceptron::members(examples).min(if classifier == NOISY { NOISY_MEMBERS } else { u64::MAX }), workers);
         let (hidden, mut classes) = classifier.fit(&data, &examples.runs, &folds[FOLDS].0, members, isa);
         let mut seen = Validation::default();
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
@@ -162,7 +173,7 @@ impl Choice {
     pub fn pull(&self, examples: f64) -> f64 {
         let decay = match self.classifier {
             Classifier::Discriminant { shrinkage } => DECAY_PER_SHRINKAGE * shrinkage,
-            Classifier::Perceptron { decay, .. } => decay,
+            Classifier::Perceptron { decay, .. } | Classifier::NoisyPerceptron { decay, .. } => decay,
         };
         decay * examples.min(self.examples as f64)
     }
@@ -184,26 +195,26 @@ impl Classifier {
         (members, workers): (u64, &dyn Workers),
         isa: Isa,
     ) -> (Vec<Linear>, Vec<Linear>) {
-        match self {
-            Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
-            Classifier::Perceptron { units, decay } => {
-                let train = |&seed: &u64| {
-                    Perceptron::train((examples, offsets), runs, allowed_classes, units, decay as f32, seed, isa)
-                };
-                let Perceptron { hidden, mut classes } =
-                    Perceptron::average(workers::map(workers, &Vec::from_iter(1..=members), train));
-                let nothing = Linear { bias: 0.0, weights: vec![0.0; examples.width] };
-                for (label, (class, &pixels)) in classes.iter_mut().zip(&moments.pixels).enumerate() {
-                    let given = network.get(label).unwrap_or(&nothing);
-                    class.weights.splice(..0, given.weights.iter().copied());
-                    class.bias += given.bias;
-                    if pixels == 0.0 {
-                        *class = Linear::absent(class.weights.len());
-                    }
-                }
-                (hidden, classes)
+        let (units, decay, noise) = match self {
+            Classifier::Discriminant { shrinkage } => return (Vec::new(), moments.discriminants(shrinkage)),
+            Classifier::Perceptron { units, decay } => (units, decay, 0.0),
+            Classifier::NoisyPerceptron { units, decay, noise } => (units, decay, noise),
+        };
+        let restraint = (decay as f32, noise as f32);
+        let train =
+            |&seed: &u64| Perceptron::train((examples, offsets), runs, allowed_classes, units, restraint, seed, isa);
+        let Perceptron { hidden, mut classes } =
+            Perceptron::average(workers::map(workers, &Vec::from_iter(1..=members), train));
+        let nothing = Linear { bias: 0.0, weights: vec![0.0; examples.width] };
+        for (label, (class, &pixels)) in classes.iter_mut().zip(&moments.pixels).enumerate() {
+            let given = network.get(label).unwrap_or(&nothing);
+            class.weights.splice(..0, given.weights.iter().copied());
+            class.bias += given.bias;
+            if pixels == 0.0 {
+                *class = Linear::absent(class.weights.len());
             }
         }
+        (hidden, classes)
     }
 }
 

@@ -20,6 +20,8 @@ const COLOURS: usize = 1 << 14;
 const DEVIATION_MIN: f32 = 0.02;
 /// Without a fallback there is nothing better than the weights, so they are trusted further.
 const REACH_WITHOUT_FALLBACK: f32 = 2.0;
+/// With one, the trust ends at these novelties: after scattered annotations, and after full ones.
+const LAST_NOVELTIES: [f64; 2] = [1.5, 2.2];
 /// The fallback's edges cost 0.05 nats across the sharpest borders, and 0.5 in flat areas.
 const FALLBACK_STRENGTHS: [f32; TERMS] = [0.05, 0., 0., 0., 0., 0., 0., 0., 0., 0., 0.45, 0., 0., 0., 0., 0.];
 
@@ -28,27 +30,30 @@ type Point = ([u64; 3], Vec<f32>);
 
 impl Gate {
     /// If the features are a network's scores, `errors_left` is the share of its errors that the first classifier still
-    /// made on held-out annotations.
+    /// made on held-out annotations, and the `biases` are those that suit the annotations best.
     pub(crate) fn fit(
         sample: &Sample<'_>,
         recipe: &Recipe,
         errors_left: Option<f64>,
+        biases: &[f32],
         isa: Isa,
     ) -> Result<Gate, InputError> {
         let holds_scores = errors_left.is_some();
         let projection = projection(recipe, holds_scores);
         let [textures, colours] = points(sample, &projection, holds_scores)?;
+        let coverage = if holds_scores { coverage(sample)? } else { 1.0 };
         // Scattered annotations are not a fair sample of their ground, so the weights get no more say than the network,
-        // unless they have shown that it is far worse.
-        let most = match errors_left {
-            Some(left) => ((1.0 + coverage(sample)?) / 2.0).max(1.0 - 2.0 * left) as f32,
-            None => 1.0,
-        };
+        // unless they have shown that it is far worse. Even after full ones, a blend is better than either.
+        let most = errors_left.map_or(1.0, |left| (0.5 + coverage / 4.0).max(1.0 - 2.0 * left));
+        let last_novelty = LAST_NOVELTIES[0] + coverage * (LAST_NOVELTIES[1] - LAST_NOVELTIES[0]);
+        let reach = if holds_scores { (last_novelty / (1.0 + most)).max(1.0) as f32 } else { REACH_WITHOUT_FALLBACK };
+        // Scattered annotations do not show how rare a class is.
+        let biases = biases.iter().map(|bias| coverage as f32 * bias).collect();
         let deviations = deviations(&textures);
         Ok(Gate {
-            most,
-            reach: if holds_scores { 1.0 } else { REACH_WITHOUT_FALLBACK },
-            fallback: holds_scores.then(|| Fallback { gain: 1.0, strengths: FALLBACK_STRENGTHS.to_vec() }),
+            most: most as f32,
+            reach,
+            fallback: holds_scores.then(|| Fallback { gain: 1.0, strengths: FALLBACK_STRENGTHS.to_vec(), biases }),
             textures: Prototypes::fit(&in_folds(textures), &deviations, usual_for_textures, isa),
             colours: Prototypes::fit(
                 &in_folds(colours),

@@ -10,6 +10,7 @@
 //! Weights that correct a network have no trust at all in a *gap* of their guide, where that has no data.
 //! journal/a-gate-on-familiar-ground.md has the other forms that were tried.
 
+mod fallback;
 mod fit;
 mod inspection;
 mod prototypes;
@@ -21,7 +22,8 @@ use std::sync::Arc;
 use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
-use crate::features::{Recipe, TERMS};
+use crate::features::Recipe;
+pub use fallback::Fallback;
 pub use inspection::Familiarity;
 use prototypes::Prototypes;
 use texture::{CELL, Projection, Textures, cells_of};
@@ -38,21 +40,13 @@ pub struct Gate {
     /// The novelty from which the trust falls.
     reach: f32,
     /// There is one if the features are a network's scores.
+    #[serde(with = "fallback::stored")]
     pub(crate) fallback: Option<Fallback>,
     /// Of the guide if there is a fallback and a guide, and else of the features.
     projection: Projection,
     textures: Prototypes,
     /// The components of single pixels, which are *foreign* at a novelty above 1.
     colours: Prototypes,
-}
-
-/// The model that is left where the trust is 0: the network's scores, with weak edges.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Fallback {
-    /// Training fixes the weights' overall size by a rule of its own. This brings them back to the network's nats.
-    pub gain: f32,
-    /// As those of [`Weights`](crate::Weights).
-    pub strengths: Vec<f32>,
 }
 
 /// The trust in some weights, over one image.
@@ -75,15 +69,9 @@ impl Gate {
     /// Whether its parts fit each other and this recipe, as they may not in a file that was edited.
     pub fn fits(&self, recipe: &Recipe, labels: usize) -> bool {
         let seen = if self.has_fallback() && !recipe.guide.is_empty() { &recipe.guide } else { &recipe.bands };
-        let is_fallback = |Fallback { gain, strengths }: &Fallback| {
-            recipe.bands.len() == labels
-                && (0.0..=1e3).contains(gain)
-                && strengths.len() == TERMS
-                && strengths.iter().all(|weight| (0.0..=100.0).contains(weight))
-        };
         (0.0..=1.0).contains(&self.most)
             && self.reach > 0.0
-            && self.fallback.iter().all(is_fallback)
+            && self.fallback.iter().all(|fallback| recipe.bands.len() == labels && fallback.fits(labels))
             && self.projection.is_sound()
             && self.projection.bands.len() == seen.len()
             && self.textures.fit_points_of(self.projection.dimensions())

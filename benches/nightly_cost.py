@@ -7,8 +7,9 @@
     learned-180  weights learned on the mosaic's 16 bands
     filter-180   the watershed's 180 classes with --filter. Its ratio is to this program without the filter
 
-The other ratios are to the program that --against names, which also learns the weights. Their bars are those against
-release 0.5.0. The programs take turns on the same inputs. All jobs but learned-180 need SEAMLINE_TEST_DATA.
+The other ratios are to the program that --against names, which also learns the weights, unless you give --own-weights.
+Their bars are those against release 0.5.0. The programs take turns on the same inputs. All jobs but learned-180 need
+SEAMLINE_TEST_DATA.
 """
 
 import json
@@ -87,6 +88,9 @@ def main() -> bool:
     cli.add_argument("--threads", type=int, default=4)
     cli.add_argument("--side", type=int, help="of every input, in pixels, instead of its own")
     cli.add_argument("--inputs", type=Path, metavar="FOLDER", help="keep the inputs here, for a run with the same seed")
+    # Off by default, so that both programs solve one model. Turn it on to time what a user gets who learns anew: weights
+    # with half the hidden units. See journal/beating-boosted-trees.md.
+    cli.add_argument("--own-weights", action="store_true", help="each program labels with weights that it has learned")
     a = cli.parse_args()
     if unknown := set(a.jobs) - set(JOBS):
         cli.error(f"there is no job {', '.join(unknown)}")
@@ -101,10 +105,14 @@ def main() -> bool:
                 given = prepare(
                     make, Recipe(Path(a.inputs or scratch, folder).resolve(), seed, a.side or side, a.against)
                 )
+                mine = given
+                if a.own_weights:
+                    place = Path(a.inputs or scratch, f"{folder}-own").resolve()
+                    mine = prepare(make, Recipe(place, seed, a.side or side, jobs.binary()))
                 with bench.scratch() as ours, bench.scratch() as theirs:
                     other = (jobs.binary(), given) if name == "filter-180" else (a.against, amend(given, Path(theirs)))
                     runs = [
-                        real_jobs.label(*job, a.threads) for job in ((jobs.binary(), amend(given, Path(ours))), other)
+                        real_jobs.label(*job, a.threads) for job in ((jobs.binary(), amend(mine, Path(ours))), other)
                     ]
                 bench.row(seed, name, *(cell for run in runs for cell in real_jobs.cells([run])[:3]))
                 own.append(runs[0].nanoseconds / runs[1].nanoseconds)

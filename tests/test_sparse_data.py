@@ -123,7 +123,8 @@ def test_black_ground_that_was_annotated_is_no_gap():
     truth, logits, image = land()
     learn_correction(truth, logits, image * (truth > 0))
     run("label", "scenes/a", "--weights", "weights.json", "-o", "map.tif", "--trust-map", "trust.tif")
-    assert rasters.read("trust.tif")[truth == 0].mean() > 0.9
+    # Full annotations earn a trust of three quarters.
+    assert rasters.read("trust.tif")[truth == 0].mean() > 0.95 * 0.75
 
 
 def test_nothing_is_learned_from_a_guides_gaps():

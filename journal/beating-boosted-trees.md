@@ -67,7 +67,14 @@ I had expected the noise to gain 0.018, as in the prototype. It gains next to no
 No place without annotations was to lose more than 0.005 to the network. After whole scenes the four gained +0.015, -0.002, +0.027 and +0.022, and the worst darker one -0.004. [The guide](../docs/learning.md#measured) has the sparse annotations, which hardly changed. On parts 4 and 6 no place lost any mean IoU, but two that were 20% darker lost 1.6 and 1.4 points of accuracy: one seen, and one unseen. I did not measure the old weights on those.
 
 ## Speed
-SPEED
+`benches/nightly_cost.py nightly whole --own-weights --side 3072 --seed 771` had each program label with its own weights, against 6020ab01. The machine was a Xeon with four runnable threads for each core, and ours was the build for quick tests.
+
+| Job | CPU ns a pixel | 6020ab01 | Ratios | Target |
+|---|---|---|---|---|
+| Nightly labeling | 663 to 698 | 1,962 to 2,178 | 0.34, 0.31, 0.34 | 0.2, **missed** |
+| With rules, `--min-area` and `--confidence` | 833 to 993 | 4,504 to 5,005 | 0.20, 0.20, 0.18 | 0.12, **missed** |
+
+[That machine](learned-scores-made-once.md#figures) had given 0.34 to 0.37 with 192 units, so halving them shows little gain there. With the new weights the solver took three rounds, against one for the old program with its own. I did not profile that, nor time AVX2, where the units cost more than twice as much.
 
 ## What is left
 - The proportion is fitted on the network's scores without edges. Edges wear rare classes away, so it comes out low: 0.3 on parts 3 and 7, where 0.5 gained another 0.004 on parts 4 and 6. Fitting it on solved maps would need a labeling inside `learn`. I did not raise it by hand, since I had seen the test scenes by then.

@@ -49,11 +49,25 @@ All three meet that rule in round 194. **These runs were made before it, and end
 | Peak MiB | 2,763 | 3,344 | |
 | Held-out mean IoU, and the network's | 0.684, 0.638 | 0.159, 0.132 | |
 
-The run with five classes still had the sleeping tiles. The comparison with training on every pixel did not finish in the time that I had, so the target of 0.003 of mean IoU is unchecked.
+The run with five classes still had the sleeping tiles.
+
+## Against training on every pixel
+A sample was to come within 0.003 of the held-out mean IoU of `--turns 64`. These runs came later. They learn with `--scores` on 28 scenes of Dubai that do not repeat, with 18.1 million annotated pixels, and score parts 4 and 6.
+
+| | The sample | Every pixel |
+|---|---|---|
+| Four windows in each of 256 squares | **0.623** | 0.643 |
+| The same, each with the other's gate | 0.627 | 0.635 |
+| One window in each square, and [the new correction](beating-boosted-trees.md) | 0.652 | 0.651 |
+
+The sample lost 0.02, although it held 71% of the pixels. I had taken the place of the start's windows for a matter of speed alone. But with a quarter of the places, the gate knew less ground, and cross-validation chose the weakest perceptron. Now the squares take turns in giving a window. The last row has both changes, and I did not run them apart.
+
+That is one run on a sample of 71%. On twelve made-up scenes of 2,304 x 2,304, the sample reached 0.909, but the run on every pixel did not finish in the time that I had.
 
 ## What is left
 - The start still runs in the client. Half of it is the perceptron's nine trials and its final members, so 24 workers do not shorten a night sixteenfold. I did not time a cluster.
 - Windows and squares of a large job are drawn by a hash, but the runs and batches within them by their count. So two fresh starts still differ after a change of one pixel. [A warm night](a-night-builds-on-the-last.md) does not.
 - A cluster that cannot read the scenes is sent all of them, and not only the squares.
-- The sample's accuracy is unchecked against `--turns 64`. That needs large scenes that do not repeat.
+- The sample's accuracy is unchecked where it is a small share of the pixels. With more than 48 bands the windows still lie together, since blocks are dear to decode, and that may lose as much as it did here.
+- The spread windows need up to four times as many of the filter's blocks. The start on twelve scenes of 5,000 x 5,000 has not been timed again.
 - With 180 classes the start took 57 to 100 s at any size, and a visit 14 µs. Neither was tuned beyond the perceptron's exponentials.

@@ -27,6 +27,7 @@ nav:
           - Catalogues, zones and resolutions: docs/resampling.md
           - Learning from annotations: docs/learning.md
           - Vector files in and out: docs/polygons.md
+          - A series of dates: docs/series.md
           - Correcting a map: docs/updating.md
           - The nightly run: docs/nightly.md
           - Marginals: docs/marginals.md

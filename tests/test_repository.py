@@ -32,7 +32,7 @@ MAY_USE = {
     "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "series", "io"},
     "upgrade": {"learn", "protocol"},
     "node": {"model", "protocol", "import", "io", "job", "publish", "store", "upgrade"},
-    "cli": {"publish", "learn", "model", "grid-labeling", "io", "job", "node"},
+    "cli": {"publish", "learn", "model", "grid-labeling", "series", "io", "job", "node"},
     "python": {"model", "io", "raster", "products", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "import", "io", "job"},
 }

@@ -22,12 +22,12 @@ from ._native import __version__
 from ._outlines import polygons
 from ._polygons import rasterize
 from ._predict import predict
-from ._results import Labeling, Marginals, Result, Weights
+from ._results import Labeling, Marginals, Result, Series, Weights
 from ._sheets import sheets
 
 __all__ = [
     "BadInput", "Client", "Error", "Failed", "Graph", "Grid", "Job", "Labeling", "Marginals", "NotConverged", "Refused",
-    "Result", "Scene", "Weights", "__version__", "areas", "diff", "evaluate", "label", "learn", "marginals", "polygons", "predict", "rasterize",
+    "Result", "Scene", "Series", "Weights", "__version__", "areas", "diff", "evaluate", "label", "learn", "marginals", "polygons", "predict", "rasterize",
     "sample", "sheets",
 ]
 

@@ -14,7 +14,8 @@ from ._errors import BadInput, Failed
 from ._jobs import checked, places_of, rounds_among, say_what_goes_on
 from ._maps import Map
 from ._models import Model, Scenes, Stage, window_text
-from ._results import NO_CLASS, Labeling, Marginals, Result, Weights, is_raster
+from ._results import NO_CLASS, Labeling, Marginals, Result, Series, Weights, is_raster
+from ._series import as_series, written_dates
 
 if TYPE_CHECKING:
     from ._options import Place
@@ -40,10 +41,11 @@ class Client:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
         client = self._as_told(options)
+        model, options = as_series(model, options) if goal == "label" else (model, options)
         # To stage a lazy array may take hours, and a map that is begun meanwhile must stay.
-        paths = (output, options.get("confidence"), options.get("trust_map"))
-        path, confidence, trust_map = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
-        seen = None if path is None else wait(client._cluster().positions(path, confidence, trust_map))
+        paths = (output, options.get("confidence"), options.get("trust_map"), options.get("change"))
+        path, confidence, trust_map, change = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
+        seen = None if path is None else wait(client._cluster().positions(path, confidence, trust_map, change, written_dates(model)))
         with Stage() as stage:
             keywords = stage.keywords(model, options | client._access() | {"output": output})
             name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins, seen=seen), progress)
@@ -51,6 +53,7 @@ class Client:
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
+        model, options = as_series(model, options) if goal == "label" else (model, options)
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._as_told(options)._access())
             estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}, origins=stage.origins))
@@ -136,12 +139,13 @@ class Job:
         window: tuple[int, int, int, int] | None = None,
         confidence: Place | None = None,
         trust_map: Place | None = None,
+        change: Place | None = None,
         overwrite: bool = False,
         progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
         places = places_of(output, confidence, trust_map)
-        return self._fetch(places, output, window, (confidence, trust_map), overwrite, progress)
+        return self._fetch(places, output, window, (confidence, trust_map), overwrite, progress, change)
 
     def _fetch(
         self,
@@ -151,15 +155,16 @@ class Job:
         measures: tuple[Place | None, Place | None],
         overwrite: bool,
         progress: Progress,
+        change: Place | None = None,
     ) -> Any:
         known = self.status()
-        kind = RESULT_OF_GOAL[known["goal"]]
+        kind = Series if "later" in known["settings"] else RESULT_OF_GOAL[known["goal"]]
         if output is None and window is None and "update" in (known["done"] or known["report"] or {}):
             return self._fetch_update(known, measures, progress)
         part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.result_path(kind.ENDING) if output is None else output
-            answer = wait(self.client._cluster().fetch(self.name, file, *measures, part, places, overwrite), progress)
+            answer = wait(self.client._cluster().fetch(self.name, file, *measures, change, part, places, overwrite), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
             # The bound that proves the best labeling may have come in a later round.
             return kind._of(answer, status["done"] if status["state"] == "done" else report, file, is_kept=output is not None)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import io
+import os
 import re
 import sys
 from collections.abc import Callable, Sequence
@@ -107,7 +108,9 @@ def own_flags(command: str) -> argparse.ArgumentParser:
     group = ours.add_argument_group("Vector files")
     add_drawing_flags(group)
     for flag in DRAWN.get(command, MAP_FLAGS):
-        group.add_argument(f"--{flag}", help=argparse.SUPPRESS)
+        # A series takes pins for each date.
+        repeats: dict[str, Any] = {"action": "append"} if (command, flag) == ("label", "pins") else {}
+        group.add_argument(f"--{flag}", help=argparse.SUPPRESS, **repeats)
     if command not in DRAWN:
         group.add_argument("--aoi-layer", metavar="LAYER", help="the layer with the area of interest")
         group.add_argument("--aoi-margin", metavar="PIXELS", type=int, help="also solve so far around that area")
@@ -152,8 +155,13 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
             own.min_area = options.pop("min_area")
             rest += [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
     for flag in DRAWN.get(command, MAP_FLAGS):
-        if (value := getattr(own, flag.replace("-", "_"))) is not None:
-            rest.append(f"--{flag}={drawing.raster(value, operands[0]) if is_polygons(value) else value}")
+        given = getattr(own, flag.replace("-", "_"))
+        for value in given if isinstance(given, list) else [] if given is None else [given]:
+            is_dated = (
+                flag == "pins" and len(operands) > 1 and re.match(r"[^/=]+=", value) and not os.path.exists(value)
+            )
+            date, sign, file = value.partition("=") if is_dated else ("", "", value)
+            rest.append(f"--{flag}={date}{sign}{drawing.raster(file, operands[0]) if is_polygons(file) else file}")
     return rest
 
 

@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import os
 import warnings
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
@@ -10,7 +11,8 @@ from . import _native
 from ._calls import Event, Progress, wait
 from ._errors import NotConverged
 from ._models import Model, Scenes, Stage
-from ._results import Kind, Labeling, Marginals, Weights, with_classes
+from ._results import Kind, Labeling, Marginals, Series, Weights, with_classes
+from ._series import Stack, as_series, written_dates
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -27,8 +29,12 @@ def label(
     array or a raster needs `scores="logits"` or `"probabilities"` and `smoothing=` in nats, or else `weights=`.
     With `output` the result goes to that file, in the format of its ending, and not into memory. `progress` is True,
     False, or a function to be given each event; by default a terminal or a notebook shows a bar.
+
+    A list of paths is a series of dates, oldest first. So is an array whose axis `time=` names or numbers. The result is
+    then a `Series`, and `output` has "{date}" in its name.
     """
-    return run(Labeling, "label", model, output, progress, dict(options))
+    dates, rest = as_series(model, dict(options))
+    return run(Series if isinstance(dates, Stack) else Labeling, "label", dates, output, progress, rest)
 
 
 def marginals(
@@ -45,13 +51,20 @@ def learn(
     return run(Weights, "learn", scenes, output, progress, dict(options))
 
 
-def places_of(output: Any, confidence: Any = None, trust_map: Any = None, certificate: Any = None) -> _native.Places:
+def places_of(
+    output: Any,
+    confidence: Any = None,
+    trust_map: Any = None,
+    certificate: Any = None,
+    change: Any = None,
+    dates: Sequence[tuple[int, str]] = (),
+) -> _native.Places:
     """Takes a call's place among the writers of its outputs. It must come before anything that may take long."""
     places = _native.Places()
-    given = (output, confidence, trust_map, certificate)
-    path, confidence, trust_map, certificate = (it if isinstance(it, (str, os.PathLike)) else None for it in given)
+    given = (output, confidence, trust_map, certificate, change)
+    path, confidence, trust_map, certificate, change = (it if isinstance(it, (str, os.PathLike)) else None for it in given)
     if path is not None:
-        wait(places.take(path, confidence, trust_map, certificate))
+        wait(places.take(path, confidence, trust_map, certificate, change, dates))
     return places
 
 
@@ -60,13 +73,15 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         file = stage.result_path(kind.ENDING) if output is None else output
         seen: list[Event] = []
         try:
-            places = places_of(file, options.get("confidence"), options.get("trust_map"), options.get("certificate"))
+            confidence, trust_map, certificate, change = map(options.get, ("confidence", "trust_map", "certificate", "change"))
+            places = places_of(file, confidence, trust_map, certificate, change, written_dates(model))
             answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places, stage.origins), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":
                 say_what_goes_on(interrupt, seen[0]["job"])
             raise
         like = with_classes(stage.like, answer, has_features=options.get("weights") is not None)
+        like = replace(like, time=model.time) if like and isinstance(model, Stack) else like
         result = kind._of(answer, seen[-1], file, is_kept=output is not None, like=like)
         return checked(replace(result, rounds=rounds_among(seen)), stacklevel=4)
 

@@ -11,6 +11,9 @@ from ._results import Weights
 Place = Union[str, os.PathLike[str]]
 """A path or a URL."""
 
+ByDate = Union[Sequence[Union[Place, ArrayLike, None]], dict[Any, Union[Place, ArrayLike]]]
+"""In a series: one for each date, or some by their dates' names."""
+
 Size = Union[int, str]
 """Bytes, or such as "4GiB"."""
 
@@ -64,8 +67,8 @@ class InferenceOptions(Options, total=False):
     filter: bool
     smoothing: float
     sharpness: float
-    guide: Union[Place, ArrayLike]
-    pins: Union[Place, ArrayLike]
+    guide: Union[Place, ArrayLike, ByDate]
+    pins: Union[Place, ArrayLike, ByDate]
     aoi: Union[Place, ArrayLike]
     aoi_layer: str
     aoi_margin: int
@@ -85,6 +88,11 @@ class LabelOptions(InferenceOptions, total=False):
     trust_map: Place
     min_area: Union[int, str, dict[Any, Union[int, str]]]
     patience: int
+    # For a series
+    time: Union[str, int]
+    dates: Sequence[Any]
+    hold: Any
+    change: Place
     tighten: bool
 
 

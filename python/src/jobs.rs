@@ -39,14 +39,23 @@ impl Places {
         confidence: Option<PathBuf>,
         trust_map: Option<PathBuf>,
         certificate: Option<PathBuf>,
+        change: Option<PathBuf>,
+        dates: Vec<(usize, String)>,
     ) -> PyResult<Call> {
         let held = self.0.clone();
         Call::start(move |_| {
-            let to = Destination { path, confidence, trust_map, ..Destination::default() };
+            let to = Destination { path, confidence, trust_map, change, ..Destination::default() }.for_dates(&dates);
             *held.lock().unwrap() = Some(seamline_cli::Places::take(&to, certificate.as_deref()));
             Ok(())
         })
     }
+}
+
+/// The number and the name of each date of a series that is not held.
+#[pyfunction]
+pub fn written_dates(inputs: Vec<String>, dates: Vec<String>, hold: Option<String>) -> PyResult<Vec<(usize, String)>> {
+    let Some((first, later)) = inputs.split_first() else { return Ok(Vec::new()) };
+    seamline_job::SeriesReading { later: later.into(), dates, hold, ..Default::default() }.written(first).map_err(raise)
 }
 
 /// Runs a job with these keywords. A dry run fails if the job would be refused.
@@ -129,8 +138,16 @@ impl Cluster {
         })
     }
 
-    fn positions(&self, path: PathBuf, confidence: Option<PathBuf>, trust_map: Option<PathBuf>) -> PyResult<Call> {
-        let to = Destination { path, confidence, trust_map, ..Destination::default() }.absolute();
+    fn positions(
+        &self,
+        path: PathBuf,
+        confidence: Option<PathBuf>,
+        trust_map: Option<PathBuf>,
+        change: Option<PathBuf>,
+        dates: Vec<(usize, String)>,
+    ) -> PyResult<Call> {
+        let to =
+            Destination { path, confidence, trust_map, change, ..Destination::default() }.for_dates(&dates).absolute();
         let (address, login) = (self.address.clone(), self.login.clone());
         Call::start(move |caller| Ok(login.connect(address.as_deref(), caller)?.patient().read_positions(&to)?))
     }
@@ -167,12 +184,13 @@ impl Cluster {
         path: PathBuf,
         confidence: Option<PathBuf>,
         trust_map: Option<PathBuf>,
+        change: Option<PathBuf>,
         window: Option<&str>,
         places: &Places,
         overwrite: bool,
     ) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
-        let to = Destination { path, confidence, trust_map, window: None, overwrite, ..Destination::default() };
+        let to = Destination { path, confidence, trust_map, change, overwrite, ..Destination::default() };
         let places = places.hand_over();
         self.call(move |client, caller| {
             let beginning = places.map_or_else(|| Beginning::now(&to), |places| places.beginning);

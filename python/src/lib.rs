@@ -62,7 +62,7 @@ mod _native {
         call::Call,
         chunk::{Chunk, Spares},
         file::{File, decompress, index_checksum},
-        jobs::{Cluster, Places, create_credentials, run},
+        jobs::{Cluster, Places, create_credentials, run, written_dates},
         legend::read_legend,
         loan::{Loan, array_axes, array_coding, array_georeference, band_places},
         main,

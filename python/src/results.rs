@@ -66,7 +66,8 @@ pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
 
 /// The draft that the job itself would have had there. A copy of an update is a map of its own.
 fn draft_of(Answer { best, window, .. }: &Answer, path: PathBuf, overwrite: bool) -> Result<Draft, OutputError> {
-    let to = Destination { path, window: *window, overwrite, ..Destination::default() };
+    let to = Destination { path, window: *window, overwrite, ..Destination::default() }.for_model(&best.model);
+    to.make_folders();
     let afresh = best.task.label_config().map(Task::LabelGrid);
     to.draft(Beginning::now(&to), afresh.as_ref().unwrap_or(&best.task), &best.model)
 }

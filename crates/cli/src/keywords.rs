@@ -47,6 +47,15 @@ impl Keywords {
         Group::deserialize(own).map_err(|why| Failure::BadInput(why.to_string()))
     }
 
+    /// The values of a keyword that has a list of several, as if its flag had been repeated. The first stays to be read.
+    pub fn take_repeats(&mut self, name: &str) -> Result<Vec<String>, Failure> {
+        let Some(list) = self.unread.get_mut(name).filter(|value| value.is_array()) else { return Ok(Vec::new()) };
+        let all = Vec::<String>::deserialize(&*list)
+            .map_err(|why| Failure::BadInput(format!("{name}= will not do: {why}")))?;
+        *list = json!(all.first().ok_or_else(|| Failure::BadInput(format!("{name}= is empty")))?);
+        Ok(if all.len() > 1 { all } else { Vec::new() })
+    }
+
     /// Fails if a keyword belonged to no group.
     pub fn finish(self) -> Result<(), Failure> {
         let Some(unknown) = self.unread.keys().next() else { return Ok(()) };

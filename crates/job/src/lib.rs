@@ -60,11 +60,11 @@ pub use evaluate::evaluate;
 pub use file_survey::{Authors, FileSurvey};
 pub use goal::{Goal, Settings};
 pub use likeness::Likeness;
-pub use model::Focus;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, GridChoice, Ground, ImageSource, KeptScores, Map, Model, Opened, Reading,
     SceneSource, Survey, Weighted, WeightsFile, Window, read_graph_weights,
 };
+pub use model::{DATE, Dates, Focus, Repeated, SeriesReading};
 pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
     Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,

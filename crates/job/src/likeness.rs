@@ -22,6 +22,7 @@ enum Kind {
     Scenes(Vec<EmptyScene>),
     /// A graph that has no files, and may have too many tiles to list. To open it reads nothing.
     Formula,
+    Series(Vec<EmptyGrid>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +58,7 @@ impl Likeness {
         let is_formula = shared.is_some_and(|model| model.files().is_empty());
         Likeness(match opened {
             Opened::Grid(grid) => Kind::Grid(EmptyGrid::like(&**grid)),
+            Opened::Series(grids) => Kind::Series(grids.iter().map(|grid| EmptyGrid::like(&**grid)).collect()),
             Opened::Graph(_) if is_formula => Kind::Formula,
             Opened::Graph(graph) => Kind::Graph(EmptyGraph::like(&**graph)),
             Opened::Scenes(scenes) => Kind::Scenes(scenes.iter().map(|scene| EmptyScene::like(&**scene)).collect()),
@@ -67,6 +69,7 @@ impl Likeness {
     pub(crate) fn open(self, shared: Option<&Model>) -> Result<Opened, InputError> {
         match self.0 {
             Kind::Grid(grid) => Ok(Opened::Grid(Arc::new(grid))),
+            Kind::Series(grids) => Ok(Opened::Series(grids.into_iter().map(|grid| Arc::new(grid) as _).collect())),
             Kind::Graph(graph) => Ok(Opened::Graph(Arc::new(graph))),
             Kind::Scenes(scenes) => {
                 Ok(Opened::Scenes(scenes.into_iter().map(|scene| Arc::new(scene) as Arc<dyn Scene>).collect()))

@@ -29,11 +29,22 @@ pub(crate) fn joined(own: &[u8], rider: &[u8]) -> Bytes {
 
 /// An output with its holes, the labels that merging has put in the place of its own, if any, and its account of them.
 pub(crate) fn with_merged(output: &[u8], merged: Option<(&[Label], &Merged)>) -> Bytes {
-    let rider = |(labels, merged)| {
-        postcard::to_extend(merged, zstd::bulk::compress(labels, 1).expect("there is memory"))
-            .expect("it is plain data")
-    };
+    let rider =
+        |(labels, merged)| postcard::to_extend(merged, Vec::from(pack_labels(labels))).expect("it is plain data");
     joined(output, &merged.map_or(Vec::new(), rider))
+}
+
+/// The same for a series, with each date's [packed](pack_labels) labels, or nothing where those are the solver's.
+pub(crate) fn with_merged_dates(output: &[u8], merged: &[Bytes]) -> Bytes {
+    joined(output, &postcard::to_stdvec(merged).expect("it is plain data"))
+}
+
+pub(crate) fn pack_labels(labels: &[Label]) -> Bytes {
+    zstd::bulk::compress(labels, 1).expect("there is memory").into()
+}
+
+pub(crate) fn unpack_labels(packed: &[u8], tile: Rect) -> Option<Vec<Label>> {
+    zstd::bulk::decompress(packed, tile.area()).ok().filter(|labels| labels.len() == tile.area())
 }
 
 /// Those labels, still compressed, and that account.
@@ -83,12 +94,24 @@ impl Map {
         Holes::blank(holes, tile.area(), &mut values, blank).map(|()| values)
     }
 
-    /// A tile's labels, with 255 where there is no data.
+    /// A tile's labels on one date of a series, with 255 where there is no data.
+    pub fn decode_date(&self, output: &[u8], tile: Rect, date: usize) -> Option<Vec<Label>> {
+        let (output, merged) = self.split_merged(output)?;
+        let dates = if merged.is_empty() { Vec::new() } else { postcard::from_bytes::<Vec<&[u8]>>(merged).ok()? };
+        if let Some(packed) = dates.get(date).filter(|packed| !packed.is_empty()) {
+            return unpack_labels(packed, tile);
+        }
+        self.decode(output, tile, NO_CLASS, |own| seamline_series::decode_labels(own, tile, date))
+    }
+
+    /// A tile's labels, with 255 where there is no data. Those of a series are its last date's.
     pub fn decode_labels(&self, output: &[u8], tile: Rect) -> Option<Vec<Label>> {
+        if let Some(dates) = &self.dates {
+            return self.decode_date(output, tile, dates.names.len().checked_sub(1)?);
+        }
         let (output, merged) = self.split_merged(output)?;
         if !merged.is_empty() {
-            let labels = zstd::bulk::decompress(split_rider(merged)?.0, tile.area());
-            return labels.ok().filter(|labels| labels.len() == tile.area());
+            return unpack_labels(split_rider(merged)?.0, tile);
         }
         self.decode(output, tile, NO_CLASS, |own| seamline_grid_labeling::decode_labels(own, tile))
     }

@@ -47,7 +47,7 @@ impl Sketch {
     /// An empty sketch whose first dot is at `corner`, and whose dots are `step` pixels apart. `None` if the result has
     /// no such layer.
     pub fn new(task: &Task, model: About, layer: Layer, corner: [u64; 2], step: u32) -> Option<Sketch> {
-        let (tiling, is_labeling) = (task.tiling(&model)?, matches!(task, Task::LabelGrid(_)));
+        let (tiling, is_labeling) = (task.tiling(&model)?, matches!(task, Task::LabelGrid(_) | Task::LabelSeries(_)));
         if (layer == Layer::Gap && !is_labeling) || matches!(task, Task::UpdateGrid(_)) {
             return None;
         }
@@ -127,6 +127,7 @@ impl Sketch {
     fn values(&self, tile: Rect, output: &[u8]) -> Option<Vec<u8>> {
         let (map, depth) = (&self.model.map, self.depth);
         match self.layer {
+            Layer::Gap if map.dates.is_some() => Some(vec![shade(seamline_series::decode_gap(output)?); tile.area()]),
             Layer::Gap => Some(vec![shade(seamline_grid_labeling::decode_gap(output)?); tile.area()]),
             Layer::Labels if self.is_labeling => map.decode_labels(output, tile),
             Layer::Labels => {

@@ -7,7 +7,7 @@ use seamline_raster::{Visit, cache};
 use serde_json::{Map, Value};
 
 use crate::lookahead::Lookahead;
-use crate::{About, Task};
+use crate::{About, Goal, Task};
 
 /// One process also writes its result. The workspace is free by then, and half of it is counted on for that.
 const WRITING_BYTES: u64 = 20 << 20;
@@ -81,7 +81,7 @@ impl Sourced {
     pub fn digest_of_codes(about: &About, task: &Task) -> Option<Digest> {
         let (labels, table) = (about.shape()?.labels, about.map.legend.code_table());
         let codes = || (0..=u8::MAX).take(labels).map(|label| table.code(label));
-        let are_shown = (task.label_config().is_some() || task.top().is_some()) && codes().ne(0..labels as u16);
+        let are_shown = (task.goal() == Goal::Label || task.top().is_some()) && codes().ne(0..labels as u16);
         are_shown.then(|| Digest::of(b"codes", &Vec::from_iter(codes().flat_map(u16::to_le_bytes))))
     }
 

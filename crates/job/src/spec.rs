@@ -254,6 +254,9 @@ impl Spec {
         Ok(match opened {
             // A grid that needs no memory to be read is a formula, or a folder that is read where it lies.
             Opened::Grid(grid) if reading_bytes > 0 => (Opened::Grid(seamline_raster::kept(grid)), reading_bytes),
+            Opened::Series(grids) => {
+                (Opened::Series(grids.into_iter().map(seamline_raster::kept).collect()), reading_bytes)
+            }
             other => (other, reading_bytes),
         })
     }
@@ -278,9 +281,10 @@ impl Spec {
             _ => self.source.shared().map_or(0, Model::weights_bytes),
         };
         let held_bytes = weights_bytes.saturating_add(if is_held { graph_bytes } else { 0 });
-        let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
-        let merged = opened.grid().cloned().filter(|_| !about.map.min_pixels.is_empty());
-        let units = opened.grid().and_then(|grid| Units::of(&about, &**grid, &self.task));
+        let holed = opened.grids().first().cloned().filter(|_| about.map.has_holes);
+        let merged =
+            Some(opened.grids().to_vec()).filter(|grids| !grids.is_empty() && !about.map.min_pixels.is_empty());
+        let units = opened.grids().first().and_then(|grid| Units::of(&about, &**grid, &self.task));
         let fetch = |blobs: Arc<dyn Blobs>| -> FetchBlob { Box::new(move |name| blobs.get(name)) };
         let update = if let Task::UpdateGrid(update) = &self.task { Some(update) } else { None };
         let mut program = self.task.program(opened, &about, fetch(blobs.clone()))?;
@@ -292,9 +296,10 @@ impl Spec {
             };
             program = Box::new(Wrapped(Masked { program, grid, tiling, add_to_digest }));
         }
-        if let Some((grid, tiling)) = merged.zip(self.task.tiling(&about)) {
+        if let Some((grids, tiling)) = merged.zip(self.task.tiling(&about)) {
             let parent = update.map(|update| MergedParent::new(update, fetch(blobs)));
-            program = Box::new(Wrapped(Merging::new(program, grid, tiling, about.map.clone(), parent)));
+            program =
+                Box::new(Wrapped(Merging::new(program, (grids, about.changes()?), tiling, about.map.clone(), parent)));
         }
         if let Some(update) = update {
             program = Box::new(Members { program, members: update.members().clone() });

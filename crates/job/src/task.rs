@@ -29,14 +29,22 @@ pub enum Task {
     LearnGraph(LearnConfig),
     /// Label a grid again where it differs from that of an earlier map.
     UpdateGrid(Update),
+    /// Label all dates of a series.
+    LabelSeries(LabelConfig),
 }
 
 impl Task {
     /// Completes the settings with their defaults.
     pub fn new(goal: Goal, settings: &Settings, model: &About) -> Result<Task, InputError> {
+        let dates = model.map.dates.as_ref().map_or(1, |dates| dates.names.len());
         match (goal, &model.form) {
             _ if goal != Goal::Label && !model.map.min_pixels.is_empty() => {
                 Err(InputError::Invalid("--min-area is for a labeling; leave it out".into()))
+            }
+            (Goal::Label, &Form::Grid(shape)) if dates > 1 => {
+                let mut config = settings.clone();
+                config.entry("tile").or_insert(seamline_series::tile_for(shape, dates).into());
+                complete(&config, "label a series").map(Task::LabelSeries)
             }
             (Goal::Label, &Form::Grid(shape)) => {
                 let (mut config, has_fractions) = (settings.clone(), model.fraction_bits.is_some_and(|bits| bits > 0));
@@ -76,7 +84,7 @@ impl Task {
     /// Its goal.
     pub fn goal(&self) -> Goal {
         match self {
-            Task::LabelGrid(_) | Task::UpdateGrid(_) | Task::LabelGraph(_) => Goal::Label,
+            Task::LabelGrid(_) | Task::UpdateGrid(_) | Task::LabelSeries(_) | Task::LabelGraph(_) => Goal::Label,
             Task::LearnScenes(_) | Task::LearnGraph(_) => Goal::Learn,
             Task::GridMarginals(_) | Task::GraphMarginals(_) => Goal::Marginals,
         }
@@ -86,6 +94,7 @@ impl Task {
     pub(crate) fn tile(&self) -> u64 {
         match self {
             Task::LabelGrid(config) | Task::UpdateGrid(Update { config, .. }) => config.tile,
+            Task::LabelSeries(config) => config.tile,
             Task::LearnScenes(config) => config.tile(),
             Task::GridMarginals(config) => config.tile,
             Task::LabelGraph(_) | Task::GraphMarginals(_) | Task::LearnGraph(_) => 0,
@@ -138,6 +147,7 @@ impl Task {
             (Task::UpdateGrid(update), Opened::Grid(grid)) => {
                 Box::new(update.program(Labeling::new(grid, update.config)?.with_isa(isa), &about.map, fetch)?)
             }
+            (Task::LabelSeries(config), Opened::Series(grids)) => Box::new(about.series(grids, *config)?),
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
                 let survey = about.survey()?;
                 Learning::new(scenes, (survey.plan(), survey.focus.as_deref()), config, isa)?.into_program()

@@ -61,6 +61,13 @@ impl Coverage {
         Coverage::of(extent, both.into_iter())
     }
 
+    /// Where any of some rasters of this extent may have data.
+    pub fn union(all: &[&Coverage], extent: Rect) -> Coverage {
+        let cells = rects::parts(extent, Coverage::side_for(extent), Coverage::side_for(extent));
+        let covered: Vec<_> = cells.filter(|&cell| all.iter().any(|coverage| coverage.share(cell) > 0.0)).collect();
+        Coverage::of(extent, covered.into_iter())
+    }
+
     /// Whether there may be data anywhere.
     pub fn is_full(&self) -> bool {
         self.side == 0

@@ -54,6 +54,9 @@ struct Class {
     /// The classes or groups that it should not touch.
     #[serde(default, deserialize_with = "names", skip_serializing_if = "Vec::is_empty")]
     never_beside: Vec<String>,
+    /// The classes or groups that none of its pixels can have on the next date of a series.
+    #[serde(default, deserialize_with = "names", skip_serializing_if = "Vec::is_empty")]
+    never_becomes: Vec<String>,
 }
 
 /// A class's smoothing is counted in so many parts, and is at most that.
@@ -331,10 +334,10 @@ impl Legend {
 /// Its rules.
 impl Legend {
     /// The most that a rule may add to a pixel's score, or take from it.
-    pub(crate) const NATS_MAX: f32 = 1000.0;
+    pub const NATS_MAX: f32 = 1000.0;
 
     fn check_rules(&self) -> Result<(), String> {
-        for Class { name, bias, smoothing, never_beside, .. } in &self.classes {
+        for Class { name, bias, smoothing, never_beside, never_becomes, .. } in &self.classes {
             if let Some(bias) = bias.filter(|bias| bias.abs() > Legend::NATS_MAX.into()) {
                 return Err(format!(
                     "{name:?} has the bias {bias}; give nats within {} of 0, such as 0.5",
@@ -348,8 +351,10 @@ impl Legend {
                 let fix = format!("give a factor from 0 to {SMOOTHING_MAX} with at most two decimals, such as 0.5");
                 return Err(format!("{name:?} has the smoothing {factor}; {fix}"));
             }
-            if let Some(other) = never_beside.iter().find(|it| self.classes_called(it, self.classes.len()).is_empty()) {
-                return Err(format!("{name:?} is never beside {other:?}, which is no class or group; check the name"));
+            for (rule, others) in [("is never beside", never_beside), ("never becomes", never_becomes)] {
+                if let Some(other) = others.iter().find(|it| self.classes_called(it, self.classes.len()).is_empty()) {
+                    return Err(format!("{name:?} {rule} {other:?}, which is no class or group; check the name"));
+                }
             }
         }
         Ok(())
@@ -383,8 +388,17 @@ impl Legend {
 
     /// The classes that may not touch. A pair may come in either order, or in both.
     pub fn pairs_kept_apart(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.pairs_of(|class| &class.never_beside)
+    }
+
+    /// Each class, with each other one that it may not be followed by on the next date.
+    pub fn forbidden_steps(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.pairs_of(|class| &class.never_becomes)
+    }
+
+    fn pairs_of(&self, rule: fn(&Class) -> &[String]) -> impl Iterator<Item = (usize, usize)> {
         self.classes.iter().enumerate().flat_map(move |(first, class)| {
-            let others = class.never_beside.iter().flat_map(|name| self.classes_called(name, self.classes.len()));
+            let others = rule(class).iter().flat_map(|name| self.classes_called(name, self.classes.len()));
             others.filter(move |&second| second != first).map(move |second| (first, second))
         })
     }

@@ -79,8 +79,11 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     })?;
     let Certificate { shift, right, down, window, .. } = certificate;
     let shift = shift + model.about().fraction_bits.unwrap_or(0);
-    let file =
-        CertificateFile::create(&output, Shape { height: window.height as u64, width: window.width as u64, ..shape })?;
+    let file = CertificateFile::create(
+        &output,
+        Shape { height: window.height as u64, width: window.width as u64, ..shape },
+        None,
+    )?;
     let mut place = place?;
     place.claim(false)?;
     place.publish(&file.finish(shift, &right, &down)?, None)?;

@@ -61,6 +61,9 @@ pub enum Command {
         /// For labels by learned weights, also write a map of how well those know the ground. The model must be unchanged
         #[arg(long, value_name = "MAP.tif")]
         trust_map: Option<PathBuf>,
+        /// For a series, also write when each pixel last changed, and from which class to which
+        #[arg(long, value_name = "CHANGE.tif")]
+        change: Option<PathBuf>,
         /// Only these pixels
         #[arg(long, value_name = "TOP,LEFT,HxW")]
         window: Option<Window>,
@@ -187,18 +190,26 @@ impl Command {
             Command::Cancel(job) => job.cancel(),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
-            Command::Fetch { job, output, confidence, trust_map, window, replacing: Replacing { overwrite } } => job
-                .fetch(
-                    Destination {
-                        path: output,
-                        confidence,
-                        trust_map,
-                        window: None,
-                        overwrite,
-                        ..Destination::default()
-                    },
-                    window,
-                ),
+            Command::Fetch {
+                job,
+                output,
+                confidence,
+                trust_map,
+                change,
+                window,
+                replacing: Replacing { overwrite },
+            } => job.fetch(
+                Destination {
+                    path: output,
+                    confidence,
+                    trust_map,
+                    change,
+                    window: None,
+                    overwrite,
+                    ..Destination::default()
+                },
+                window,
+            ),
         }
     }
 }

@@ -29,7 +29,7 @@ use run::{files, settings};
 #[derive(Subcommand)]
 pub enum Command {
     /// Find the best labeling of a model, and prove how good it is
-    #[command(after_help = files::MODELS)]
+    #[command(after_help = files::MODELS, mut_args = files::for_label)]
     Label(run::Arguments<files::Label, settings::Label>),
     /// Find each variable's probabilities, and a bound on log Z
     #[command(after_help = files::MODELS, mut_args = files::for_marginals)]

@@ -37,6 +37,11 @@ pub fn fetch(
     frontend.while_writing(&to.clone(), |frontend| {
         let mut in_place = None;
         let claim = |best: &BestView| {
+            if best.model.map.dates.is_some() {
+                // Only now is it known what its maps are called.
+                (to, *beginning) = (to.clone().for_model(&best.model), None);
+                to.make_folders();
+            }
             to.window = window.map(|window| window.within(&best.model)).transpose()?;
             in_place = to.holds_update(&best.task, best.report_for_files())?;
             if in_place.is_some() {

@@ -18,6 +18,9 @@ pub fn of_ending(done: &Value) -> String {
         _ => format!("NOT CONVERGED: stopped in round {round} by --max-rounds, with {result}"),
     }];
     let mut add = |name: &str, value: String| lines.push(format!("  {name:<11} {value}"));
+    if let Some(dates) = done["dates"].as_array() {
+        add("dates", Vec::from_iter(dates.iter().map(text)).join(", "));
+    }
     if let Some(shares) = done.get("shares") {
         add("classes", of_shares(shares));
     }

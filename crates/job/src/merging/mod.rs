@@ -18,10 +18,12 @@
 //! | `fragments` | A tile's labels as a graph, and what it costs to change them |
 //! | `bulletin` | What tiles tell each other of the patches that cross their seams |
 //! | `tile` | One tile's part in the passes |
+//! | `dates` | The passes of a series, which keep its forbidden steps out |
 //! | `parent` | What an update keeps of the map that it starts from |
 //! | `restoring` | What an update must undo of that map, to keep classes apart |
 
 mod bulletin;
+mod dates;
 mod fragments;
 mod parent;
 mod restoring;
@@ -34,10 +36,11 @@ use bytes::Bytes;
 use seamline_model::codec::{self, Codec};
 use seamline_model::report::Digest;
 use seamline_model::{
-    Decision, Effort, Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Round, Step, TileId, Tiling,
-    Turn,
+    Decision, Effort, Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Round, Side, Step, TileId,
+    Tiling, Turn,
 };
 use seamline_raster::ScoreKind;
+use seamline_series::Changes;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -62,7 +65,9 @@ const FIGURES: [&str; 7] = ["written_gap", "written_score", "bound", "score", "g
 /// A labeling, and then its passes.
 pub(crate) struct Merging {
     program: Box<dyn Program>,
-    grid: Arc<dyn Grid>,
+    /// One, or that of each date.
+    grids: Vec<Arc<dyn Grid>>,
+    changes: Changes,
     tiling: Tiling,
     map: Map,
     parent: Option<MergedParent>,
@@ -99,6 +104,8 @@ struct Directive {
     phase: Phase,
     /// The round in which the controller has begun that.
     since: Round,
+    /// The date of a series that it is for. After the last comes one more, in which the tiles add up.
+    date: usize,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -109,11 +116,13 @@ struct ControllerState {
     ending: Option<String>,
     phase: Phase,
     since: Round,
+    date: usize,
 }
 
 impl ControllerState {
     fn directive(&self, solver: Bytes) -> Bytes {
-        Directive { solver, checkpoint: self.checkpoint, phase: self.phase, since: self.since }.into_bytes()
+        Directive { solver, checkpoint: self.checkpoint, phase: self.phase, since: self.since, date: self.date }
+            .into_bytes()
     }
 }
 
@@ -123,8 +132,9 @@ struct Tally {
     tiles_left: u64,
     /// The last round in which anything changed.
     busy_round: Round,
-    /// That of that round.
+    /// Those of that round.
     phase: Phase,
+    date: usize,
     /// Of the tiles that are finished: the pixels that have changed, what that has cost, and the labels.
     pixels: i64,
     loss: i128,
@@ -144,6 +154,7 @@ impl Tally {
             tiles_left: self.tiles_left + other.tiles_left,
             busy_round: self.busy_round.max(other.busy_round),
             phase: self.phase.max(other.phase),
+            date: self.date.max(other.date),
             unmerged: self.unmerged + other.unmerged,
             pixels: self.pixels + other.pixels,
             loss: self.loss + other.loss,
@@ -176,10 +187,18 @@ fn solvers_record(record: &Record) -> (Record, Round) {
     )
 }
 
+/// The output that a tile has had in the solver's `best` round. This is its first turn since the solver has ended.
+fn best_output(turn: Turn<'_>, best: Round) -> Bytes {
+    let (record, since) = solvers_record(turn.record);
+    let mut history = History::from_bytes(split(turn.state).unwrap_or_default().1);
+    history.push((since..turn.round, record.output));
+    history.into_iter().find(|(rounds, _)| rounds.contains(&best)).unwrap_or_default().1
+}
+
 impl Merging {
     pub fn new(
         program: Box<dyn Program>,
-        grid: Arc<dyn Grid>,
+        (grids, changes): (Vec<Arc<dyn Grid>>, Changes),
         tiling: Tiling,
         map: Map,
         parent: Option<MergedParent>,
@@ -191,7 +210,7 @@ impl Merging {
         }
         // Only a network's scores are known to be nats.
         let masked = if map.reading.contains_key("scores") { ScoreKind::MASKED_BELOW.into() } else { f64::INFINITY };
-        Merging { program, grid, tiling, map, parent, kept_apart, masked }
+        Merging { program, grids, changes, tiling, map, parent, kept_apart, masked }
     }
 
     fn are_kept_apart(&self, a: Label, b: Label) -> bool {
@@ -237,30 +256,26 @@ impl Merging {
         Ok(Some(step))
     }
 
+    /// The sides on which a tile has a neighbour, each with that one's place among its borders.
+    fn slots(&self, tile: TileId) -> Vec<(Side, usize)> {
+        let neighbours = self.program.neighbours(tile);
+        let slot = |(side, other)| Some((side, neighbours.iter().position(|&it| it == other)?));
+        self.tiling.neighbours(tile).filter_map(slot).collect()
+    }
+
     fn merge_patches(&self, turn: Turn<'_>, best: Round, phase: Phase) -> Result<Option<Step>, InputError> {
         let has_begun = untagged(&turn.record.note, MERGING).is_some();
         if has_begun && turn.state.is_empty() {
             return Ok(None);
         }
-        let neighbours = self.program.neighbours(turn.tile);
-        let slot = |(side, other)| Some((side, neighbours.iter().position(|&it| it == other)?));
-        let slots: Vec<_> = self.tiling.neighbours(turn.tile).filter_map(slot).collect();
-        let border = |bytes: &[u8]| codec::decode(if has_begun { bytes } else { &[] });
-        let seam = |&(side, slot): &(_, usize)| Seam {
-            side,
-            own: border(&turn.record.borders[slot]),
-            other: border(&turn.inbox[slot]),
-        };
+        let (rect, slots) = (self.tiling.rect(turn.tile), self.slots(turn.tile));
         let state = codec::decode(if has_begun { turn.state } else { &[] });
-        let mut tile =
-            Tile { job: self, rect: self.tiling.rect(turn.tile), state, seams: slots.iter().map(seam).collect() };
-        let mut borders = vec![Bytes::new(); neighbours.len()];
+        let seams = Seam::all_of(turn, &slots, has_begun);
+        let mut tile = Tile { job: self, grid: &*self.grids[0], histories: None, rect, state, seams };
+        let mut borders = vec![Bytes::new(); turn.inbox.len()];
         let note = |tally| tagged(&codec::encode(&Tally { busy_round: turn.round, phase, ..tally }), MERGING);
         if !has_begun {
-            let (record, since) = solvers_record(turn.record);
-            let mut history = History::from_bytes(split(turn.state).unwrap_or_default().1);
-            history.push((since..turn.round, record.output));
-            let solved = history.into_iter().find(|(rounds, _)| rounds.contains(&best)).unwrap_or_default().1;
+            let solved = best_output(turn, best);
             let inherited = self.parent.as_ref().map_or(Ok(None), |parent| parent.tile(self.tiling, turn.tile))?;
             if solved.is_empty() && inherited.is_none() {
                 assert!(self.parent.is_some(), "the best output was not kept");
@@ -325,10 +340,11 @@ impl seamline_model::Wrapper for Merging {
         let (needs, pixels) = (self.program.needs(), self.tiling.rect(TileId(0)).area() as u64);
         assert_eq!(needs.older_states, 0, "only the controller's last state is passed on");
         let history_bytes = (2 * u64::from(self.program.lag()) + 1) * needs.output_bytes;
-        let merging_bytes = pixels * (PIXEL_WORKSPACE_BYTES + self.grid.plane_bytes());
+        let merging_bytes =
+            pixels * (PIXEL_WORKSPACE_BYTES + self.grids.iter().map(|grid| grid.plane_bytes()).sum::<u64>());
         Needs {
             workspace_bytes: (needs.workspace_bytes + 2 * history_bytes).max(merging_bytes),
-            state_bytes: (needs.state_bytes + history_bytes).max(pixels * PIXEL_STATE_BYTES),
+            state_bytes: (needs.state_bytes + history_bytes).max(pixels * PIXEL_STATE_BYTES + 2 * needs.output_bytes),
             output_bytes: 2 * needs.output_bytes,
             usual_state_bytes: needs.usual_state_bytes + needs.usual_record_bytes,
             usual_record_bytes: 2 * needs.usual_record_bytes,
@@ -341,6 +357,7 @@ impl seamline_model::Wrapper for Merging {
         let directive = Directive::from_bytes(turn.directive);
         match directive.phase {
             Phase::Solving => self.solve(turn, directive),
+            _ if self.map.dates.is_some() => self.merge_dates(turn, &directive),
             phase => self.merge_patches(turn, directive.checkpoint.best, phase),
         }
     }
@@ -348,7 +365,7 @@ impl seamline_model::Wrapper for Merging {
     fn effort(&self, turn: Turn<'_>) -> Effort {
         /// Guesses at a round that reads the model, and at any other.
         const PIXELS_A_MICRO: [usize; 2] = [8, 256];
-        let Directive { solver, phase, since, .. } = Directive::from_bytes(turn.directive);
+        let Directive { solver, phase, since, date, .. } = Directive::from_bytes(turn.directive);
         if phase == Phase::Solving {
             let (record, state) = (&solvers_record(turn.record).0, split(turn.state).unwrap_or_default().0);
             return match self.program.effort(Turn { directive: &solver, record, state, ..unwrapped(turn) }) {
@@ -357,7 +374,8 @@ impl seamline_model::Wrapper for Merging {
                 effort => effort,
             };
         }
-        if untagged(&turn.record.note, MERGING).is_some_and(|note| codec::decode::<Tally>(note).tiles_left == 0) {
+        let tally = untagged(&turn.record.note, MERGING).map(codec::decode::<Tally>);
+        if tally.is_some_and(|tally| tally.tiles_left == 0 && tally.date == date) {
             return Effort::Asleep;
         }
         let is_solved = |bytes: &Bytes| self.parent.is_none() || codec::decode::<Border>(bytes).is_solved;
@@ -399,12 +417,17 @@ impl seamline_model::Wrapper for Merging {
             if is_solved {
                 let must_restore = self.parent.is_some() && !self.kept_apart.is_empty();
                 (state.phase, state.since) = (if must_restore { Phase::Restoring } else { Phase::Passes }, round);
+                state.date = self.map.dates.as_ref().map_or(0, |dates| dates.held);
             }
             let directive = state.directive(if is_solved { Bytes::new() } else { decision.directive });
             return Decision { controller_state: state.into_bytes(), directive, ..decision };
         };
         let mut done: Value = serde_json::from_str(ending).expect("the controller writes JSON");
-        let tally = untagged(total, MERGING).map(codec::decode::<Tally>);
+        let mut tally = untagged(total, MERGING).map(codec::decode::<Tally>).filter(|tally| tally.date == state.date);
+        let has_more_dates = self.map.dates.is_some() && state.date < self.grids.len();
+        if tally.take_if(|tally| tally.tiles_left == 0 && has_more_dates).is_some() {
+            (state.date, state.phase, state.since) = (state.date + 1, Phase::Passes, round);
+        }
         if tally.as_ref().is_some_and(|tally| tally.phase == state.phase && tally.busy_round < round) {
             assert!(state.phase != Phase::Closing, "a tile has not closed");
             state.phase = if state.phase == Phase::Restoring { Phase::Passes } else { Phase::Closing };

@@ -64,8 +64,8 @@ impl Tile<'_> {
     pub fn charge_restored(&mut self) -> Result<(), InputError> {
         let Some(inherited) = self.dormant().filter(|_| !self.state.restored.is_empty()) else { return Ok(()) };
         let (mut labels, mut planes, width) = (inherited.written(), Planes::default(), self.rect.width);
-        self.job.grid.planes(self.rect, &mut planes)?;
-        let edge_cost = edge_costs(&*self.job.grid, self.job.hole());
+        self.grid.planes(self.rect, &mut planes)?;
+        let edge_cost = edge_costs(self.grid, self.job.hole());
         for &(pixel, new) in &self.state.restored {
             let (pixel, old) = (pixel as usize, std::mem::replace(&mut labels[pixel as usize], new));
             let (y, x) = (pixel / width, pixel % width);

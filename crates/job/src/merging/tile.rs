@@ -10,14 +10,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use seamline_grid_labeling::{Merged, digest_of};
-use seamline_model::{InputError, Label, Planes, Rect, Side};
+use seamline_model::{Grid, InputError, Label, Planes, Rect, Side, Turn, codec};
 use serde::{Deserialize, Serialize};
 
 use super::bulletin::{Border, Bulletin, Part, Patch, Piece, PieceId, Situation, Verdict, Vote, sorted};
+use super::dates::Histories;
 use super::fragments::{Beyond, Contact, Fragment, Partition, Prices, RULED_OUT, Sets, contact_costs};
 use super::parent::Inherited;
 use super::{Merging, Tally};
-use crate::masked::{joined, with_merged};
+use crate::masked::{joined, pack_labels, unpack_labels, with_merged};
 
 /// The place of the inside among a tile's [losses](Merged::losses).
 pub(super) const INSIDE: usize = 4;
@@ -28,6 +29,8 @@ pub(super) struct State {
     /// Its output in the solver's best round.
     solved: Bytes,
     inherited: Option<Inherited>,
+    /// In a series it has neither, but the packed labels of one date.
+    of_date: Bytes,
     /// The pixels that it has [restored](super::restoring), with their labels.
     pub restored: Vec<(u32, Label)>,
     is_surveyed: bool,
@@ -45,7 +48,7 @@ pub(super) struct State {
     /// Its pieces whose patches were stuck in the pass before.
     dead_ends: BTreeMap<PieceId, Situation>,
     /// The patches that begin in it and have stayed stuck to the end.
-    unmerged: u64,
+    pub unmerged: u64,
 }
 
 /// A seam, with the tile's own border and its neighbour's.
@@ -57,6 +60,9 @@ pub(super) struct Seam {
 
 pub(super) struct Tile<'a> {
     pub job: &'a Merging,
+    /// The job's, or in a series that of the date, which has the other dates around it.
+    pub grid: &'a dyn Grid,
+    pub histories: Option<&'a Histories<'a>>,
     pub rect: Rect,
     pub state: State,
     pub seams: Vec<Seam>,
@@ -69,6 +75,26 @@ struct Pieces {
     sizes: Vec<u64>,
     /// The piece of each fragment, and then of each ghost.
     of: Vec<u32>,
+}
+
+impl State {
+    /// For one date of a series.
+    pub fn of_labels(labels: &[Label]) -> State {
+        State { of_date: pack_labels(labels), ..State::default() }
+    }
+}
+
+impl Seam {
+    /// Those with these sides and places in the inbox. They are blank unless the tile `has_begun`.
+    pub fn all_of(turn: Turn<'_>, slots: &[(Side, usize)], has_begun: bool) -> Vec<Seam> {
+        let border = |bytes: &[u8]| codec::decode(if has_begun { bytes } else { &[] });
+        let seam = |&(side, slot): &(_, usize)| Seam {
+            side,
+            own: border(&turn.record.borders[slot]),
+            other: border(&turn.inbox[slot]),
+        };
+        slots.iter().map(seam).collect()
+    }
 }
 
 impl Tile<'_> {
@@ -160,10 +186,12 @@ impl Tile<'_> {
 
     /// The output of a tile that is finished, and its part of the sums.
     pub fn result(&self) -> (Bytes, Tally) {
-        assert!(self.seams.iter().all(|seam| seam.own.is_final()), "a tile has finished without telling a neighbour");
-        let (first, partition) = self.partition();
-        let labels: Vec<_> = partition.of_pixel.iter().map(|&it| self.state.fragments[it as usize].label).collect();
-        let merged = Merged::new(&self.dormant().map_or(first, Inherited::solved), &labels, self.state.losses);
+        let labels = self.labels();
+        let merged = Merged::new(
+            &self.dormant().map_or_else(|| self.first_labels(), Inherited::solved),
+            &labels,
+            self.state.losses,
+        );
         let output = match self.dormant() {
             None => with_merged(&self.state.solved, (merged != Merged::default()).then_some((&labels[..], &merged))),
             Some(inherited) if inherited.merged == merged => Bytes::new(),
@@ -179,8 +207,17 @@ impl Tile<'_> {
         (output, tally)
     }
 
+    /// Those of a tile that is finished.
+    pub fn labels(&self) -> Vec<Label> {
+        assert!(self.seams.iter().all(|seam| seam.own.is_final()), "a tile has finished without telling a neighbour");
+        self.partition().1.of_pixel.iter().map(|&fragment| self.state.fragments[fragment as usize].label).collect()
+    }
+
     /// The labels that it has begun with.
     pub fn first_labels(&self) -> Vec<Label> {
+        if self.histories.is_some() {
+            return unpack_labels(&self.state.of_date, self.rect).expect("it has packed them");
+        }
         let solved = || self.job.map.decode_labels(&with_merged(&self.state.solved, None), self.rect);
         let mut labels = self.dormant().map(Inherited::written).or_else(solved).expect("an output of this job");
         self.state.restored.iter().for_each(|&(pixel, label)| labels[pixel as usize] = label);
@@ -235,7 +272,7 @@ impl Tile<'_> {
 
     fn planes<'p>(&self, read: &'p mut Option<Planes>) -> Result<&'p Planes, InputError> {
         if read.is_none() {
-            self.job.grid.planes(self.rect, read.insert(Planes::default()))?;
+            self.grid.planes(self.rect, read.insert(Planes::default()))?;
         }
         Ok(read.as_ref().expect("they have just been read"))
     }
@@ -244,7 +281,7 @@ impl Tile<'_> {
     fn survey(&mut self, pieces: &Pieces, read: &mut Option<Planes>) -> Result<(), InputError> {
         let (labels, partition) = self.partition();
         self.state.is_surveyed = true;
-        for (&fragment, pin) in partition.of_pixel.iter().zip(self.job.grid.pins(self.rect)?) {
+        for (&fragment, pin) in partition.of_pixel.iter().zip(self.grid.pins(self.rect)?) {
             self.state.fragments[fragment as usize].is_settled |= pin.is_some();
         }
         let Some(solved) = self.dormant().map(Inherited::solved) else {
@@ -254,7 +291,7 @@ impl Tile<'_> {
             if other.is_solved {
                 // That neighbour has yet to merge anything, so all that the seam loses is due to this tile.
                 let (beyond, planes) = (other.first_labels(), self.planes(read)?);
-                let cost = |own| partition.seam_cost(side, [own, &beyond], self.job.hole(), &*self.job.grid, planes);
+                let cost = |own| partition.seam_cost(side, [own, &beyond], self.job.hole(), self.grid, planes);
                 self.state.losses[side as usize] = cost(&labels) - cost(&solved);
             } else if other.runs.is_empty() {
                 // No small patch reaches from a tile that has woken to one that takes no part.
@@ -273,7 +310,7 @@ impl Tile<'_> {
         let beyond =
             |seam: &Seam| (seam.side, seam.other.runs.iter().copied().zip(&mut ghosts).flat_map(of_run).collect());
         let beyond: Vec<Beyond> = self.seams.iter().map(beyond).collect();
-        self.state.contacts = partition.contacts(&self.state.fragments, hole, &beyond, &*self.job.grid, planes);
+        self.state.contacts = partition.contacts(&self.state.fragments, hole, &beyond, self.grid, planes);
     }
 
     fn price(
@@ -288,7 +325,8 @@ impl Tile<'_> {
         }
         let foreign: Vec<_> = self.seams.iter().flat_map(|seam| seam.other.labels.iter().copied()).collect();
         let State { fragments, contacts, .. } = &self.state;
-        let fresh = partition.prices(fragments, contacts, [&foreign, wanted], self.planes(read)?, self.job.masked);
+        let mut fresh = partition.prices(fragments, contacts, [&foreign, wanted], self.planes(read)?, self.job.masked);
+        self.histories.iter().try_for_each(|histories| histories.add_prices(partition, &mut fresh))?;
         self.state.prices.resize(fresh.len(), Prices::new());
         for (known, fresh) in self.state.prices.iter_mut().zip(fresh) {
             *known = sorted([std::mem::take(known), fresh].concat());
@@ -377,7 +415,7 @@ impl Tile<'_> {
             };
             offers[piece as usize].iter_mut().for_each(|(label, cost)| *cost += price(*label) - price(fragment.label));
         }
-        let cost_of = contact_costs(&*self.job.grid);
+        let cost_of = contact_costs(self.grid);
         for contact in &self.state.contacts {
             let ends = contact.ends.map(|end| pieces.of[end as usize] as usize);
             let old = ends.map(|piece| pieces.all[piece].label);
@@ -438,7 +476,7 @@ impl Tile<'_> {
 
     /// Moves to each seam its part of what a pass has cost, since an update may solve only one of its tiles again.
     fn charge_seams(&mut self, pieces: &Pieces, old: &[Label]) {
-        let (State { fragments, contacts, losses, .. }, cost_of) = (&mut self.state, contact_costs(&*self.job.grid));
+        let (State { fragments, contacts, losses, .. }, cost_of) = (&mut self.state, contact_costs(self.grid));
         let sides = Vec::from_iter(self.seams.iter().flat_map(|it| std::iter::repeat_n(it.side, it.other.runs.len())));
         for contact in contacts.iter() {
             let Some(far) = contact.ends.iter().position(|&end| end as usize >= fragments.len()) else { continue };

@@ -1,5 +1,6 @@
 //! What a MODEL argument means. Each kind of model that takes more than a line has a module.
 
+mod dates;
 mod graph;
 mod layers;
 mod made;
@@ -11,6 +12,7 @@ mod packed;
 mod pixel_areas;
 mod placement;
 mod scenes;
+mod series;
 mod threads;
 mod warm_start;
 mod weighted;
@@ -27,6 +29,7 @@ use seamline_raster::Inputs;
 use serde::{Deserialize, Serialize};
 
 use crate::{Backdrop, Goal, Settings};
+pub use dates::{DATE, Repeated, SeriesReading};
 pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
 pub(crate) use layers::{FAR_REACH, InputLayer, Role};
 pub use made::KeptScores;
@@ -37,6 +40,8 @@ pub(crate) use packed::Packed;
 pub use placement::GridChoice;
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};
+pub use series::Dates;
+use series::SeriesModel;
 pub use weighted::{Ground, ImageSource, Weighted};
 pub use weights_file::WeightsFile;
 pub use window::Window;
@@ -45,6 +50,11 @@ pub use window::Window;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 pub struct Reading {
+    /// For several dates. It comes first, to see all values of the flags of which the next keeps only one.
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub series: SeriesReading,
+
     /// For rasters.
     #[command(flatten)]
     #[serde(flatten)]
@@ -110,6 +120,8 @@ pub enum Model {
     Weighted(Weighted),
     /// Annotated scenes.
     Scenes(Scenes),
+    /// Several dates, each of which is a map.
+    Series(Box<SeriesModel>),
 }
 
 /// A model that can be read, a part at a time.
@@ -121,6 +133,8 @@ pub enum Opened {
     Graph(Arc<dyn Graph>),
     /// Annotated scenes.
     Scenes(Vec<Arc<dyn Scene>>),
+    /// The grid of each date.
+    Series(Vec<Arc<dyn Grid>>),
 }
 
 /// What is known of a model without opening it: enough to write a result when the input is long gone.
@@ -166,6 +180,10 @@ pub enum Form {
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
+        if reading.series.is_series() {
+            return Ok(Model::Series(SeriesModel::describe(model, reading, goal, settings)?.into()));
+        }
+        reading.series.check_unused()?;
         let reading = &Reading { map: reading.map.with_guide_in(model), ..reading.clone() };
         reading.map.check()?;
         let drawn = [&reading.annotations, &reading.map.pins, &reading.map.aoi, &reading.map.previous];
@@ -247,6 +265,7 @@ impl Model {
             Model::Graph(graph) => graph.about(),
             Model::Weighted(weighted) => weighted.about(),
             Model::Scenes(scenes) => scenes.about(),
+            Model::Series(series) => series.about(),
         }
     }
 
@@ -272,6 +291,7 @@ impl Model {
     pub fn backdrop(&self) -> Option<Backdrop> {
         match self {
             Model::Map(map) => map.backdrop(),
+            Model::Series(series) => series.maps().last()?.backdrop(),
             Model::Weighted(weighted) => weighted.backdrop(),
             _ => None,
         }
@@ -283,6 +303,7 @@ impl Model {
             Model::Mosaic(_) => Vec::new(),
             Model::Folder(folder) => paths(&folder.path, &folder.files),
             Model::Map(map) => map.files(),
+            Model::Series(series) => series.maps().iter().flat_map(MapModel::files).collect(),
             Model::Graph(graph) => graph.source.files(),
             Model::Weighted(weighted) => weighted.files(),
             Model::Scenes(scenes) => scenes.source.files(),
@@ -293,6 +314,7 @@ impl Model {
     pub fn stored_bytes(&self) -> u64 {
         match self {
             Model::Map(map) => map.stored_bytes(),
+            Model::Series(series) => series.sum(MapModel::stored_bytes),
             Model::Weighted(weighted) => weighted.stored_bytes(),
             Model::Scenes(scenes) => scenes.source.stored_bytes(),
             Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) => {
@@ -318,6 +340,7 @@ impl Model {
             Model::Graph(graph) => graph.weights_bytes(),
             Model::Weighted(weighted) => weighted.weights_bytes(),
             Model::Map(map) => map.weights_bytes(),
+            Model::Series(series) => series.sum(MapModel::weights_bytes),
             Model::Mosaic(_) | Model::Folder(_) | Model::Scenes(_) => 0,
         }
     }
@@ -328,6 +351,7 @@ impl Model {
             Model::Mosaic(mosaic) => mosaic.open().map(Opened::Grid),
             Model::Folder(folder) => folder.open(&Directory::new(&folder.path)).map(Opened::Grid),
             Model::Map(map) => map.open(),
+            Model::Series(series) => series.open(),
             Model::Graph(graph) => graph.open().map(Opened::Graph),
             Model::Weighted(weighted) => weighted.open(),
             Model::Scenes(scenes) => scenes.source.open_for_learning().map(Opened::Scenes),
@@ -340,6 +364,7 @@ impl Model {
             Model::Weighted(weighted) => weighted.reading_bytes(),
             Model::Graph(graph) => graph.reading_bytes(),
             Model::Map(map) => map.reading_bytes(),
+            Model::Series(series) => series.sum(MapModel::reading_bytes),
             Model::Scenes(scenes) => scenes.reading_bytes(),
             Model::Mosaic(_) | Model::Folder(_) => 0,
         }
@@ -354,7 +379,7 @@ impl Model {
         match self {
             Model::Weighted(weighted) => weighted.made(),
             Model::Map(map) => map.made(),
-            Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) => None,
+            Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) | Model::Series(_) => None,
         }
     }
 
@@ -372,6 +397,7 @@ impl Model {
                 weighted.raster().map_or(0, |raster| raster.cache_bytes()) + 8 * weighted.filter_bytes()
             }
             Model::Map(map) => map.cache_bytes(),
+            Model::Series(series) => series.sum(|map| Model::Map(map.clone().into()).cache_bytes()),
             Model::Scenes(scenes) if scenes.reading_bytes() > 0 => SCENES_BYTES,
             Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) => 0,
         }
@@ -382,6 +408,15 @@ impl Opened {
     /// The grid, for what only grids can do.
     pub fn grid(&self) -> Option<&Arc<dyn Grid>> {
         if let Opened::Grid(grid) = self { Some(grid) } else { None }
+    }
+
+    /// The grid, or that of each date. All have the same holes.
+    pub fn grids(&self) -> &[Arc<dyn Grid>] {
+        match self {
+            Opened::Grid(grid) => std::slice::from_ref(grid),
+            Opened::Series(grids) => grids,
+            Opened::Graph(_) | Opened::Scenes(_) => &[],
+        }
     }
 
     /// The region graph, for what only they can do.
@@ -411,7 +446,7 @@ impl About {
     }
 
     /// What a job's last report says of it: how many scenes were read and which classes their weights will never give, how
-    /// much of it is unfamiliar to its weights, or the contrast of its guide.
+    /// much of it is unfamiliar to its weights, the contrast of its guide, or its dates.
     pub(crate) fn findings(&self) -> serde_json::Map<String, serde_json::Value> {
         let scenes = self.survey().ok().map(|survey| ("scenes".into(), survey.plan().scene_pixels.len().into()));
         let unfamiliar = self.ground.map(|ground| ("unfamiliar".into(), ground.unfamiliar.into()));
@@ -430,7 +465,8 @@ impl About {
             _ => absent,
         };
         let absent = absent.filter(|codes| !codes.is_empty()).map(|codes| ("never_predicted".into(), codes.into()));
-        [scenes, absent, unfamiliar, contrast].into_iter().flatten().collect()
+        let dates = self.map.dates.as_ref().map(|dates| ("dates".into(), dates.names.clone().into()));
+        [scenes, absent, unfamiliar, contrast, dates].into_iter().flatten().collect()
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.

@@ -44,7 +44,11 @@ impl Sink for ArraySink {
         let rect = self.tiling.rect(tile);
         let garbled = || garbled(&self.to.path, tile);
         match &mut self.file {
-            File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
+            File::Labels(file) => {
+                let of_date = |date| self.map.decode_date(output, rect, date);
+                let labels = self.to.date.map_or_else(|| self.map.decode_labels(output, rect), of_date);
+                file.write(rect, &labels.ok_or_else(garbled)?)
+            }
             File::Marginals(file) => {
                 file.write(rect, &self.map.beliefs_to_write(output, rect, self.depth, self.top).ok_or_else(garbled)?)
             }

@@ -41,7 +41,8 @@ impl PublishedLabels {
         let path = PathBuf::from(parent.log.place().to_string());
         if super::is_raster(&path) {
             let model = About { map: index.map.clone(), ..About::new(String::new(), Form::Grid(index.shape)) };
-            let output = Layer { path, window: None, measure: None }.output(&Task::LabelGrid(index.config), &model)?;
+            let output = Layer { path, window: None, measure: None, part: None }
+                .output(&Task::LabelGrid(index.config), &model)?;
             return Ok(PublishedLabels::Raster(PublishedMap::new(output, Some(parent.clone()))?.into()));
         }
         let file = access::inspect_output(|| access::open(&path)).map_err(|cause| failed(&path, cause))?;

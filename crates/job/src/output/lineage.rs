@@ -10,6 +10,7 @@ use seamline_model::Rect;
 use seamline_publish::Log;
 use serde_json::{Value, json};
 
+use super::draft::DATE;
 use super::labels::is_unedited;
 use super::{Destination, Layer, Written};
 use crate::{About, Task};
@@ -66,9 +67,11 @@ impl Destination {
     pub fn holds_answer(&self, task: &Task, model: &About, report: &Value) -> Result<Option<InPlace>, OutputError> {
         let name = Question::new(task, model, self.window).name_of_answer(report);
         let mut found: Option<InPlace> = None;
-        for Layer { path, measure, .. } in self.layers() {
-            let log = Log::read(&path)?;
-            let shows_it = |about: &Value| lineage(about).contains(&name) && about["measure"] == json!(measure);
+        for Layer { path, measure, part, .. } in self.layers() {
+            let (log, date) = (Log::read(&path)?, json!(part.and_then(|part| part.name(&model.map))));
+            let shows_it = |about: &Value| {
+                lineage(about).contains(&name) && about["measure"] == json!(measure) && about[DATE] == date
+            };
             let version = match log.current().filter(|version| shows_it(&version.about)).map(|_| log.parent()) {
                 // Some of its files have been removed.
                 None | Some(Err(OutputError::Unusable(_))) => None,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::confidence::Confidence;
 use super::proof::{SectionWriter, pixels_with_data};
-use super::{Layer, garbled};
+use super::{Layer, Part, garbled};
 use crate::{About, Spec, Task, Window};
 
 /// For the confidence of labels, those of a square of this side are gathered.
@@ -113,6 +113,7 @@ impl Painter {
         let chunk_bytes = self.output(piece).map_or(0, |output| output.chunk_bytes());
         let pixel_bytes = match self.task {
             Task::LabelGrid(_) => 1,
+            Task::LabelSeries(_) => 4 * size_of::<f32>(),
             _ => size_of::<f32>() * self.task.depth(self.tiling.shape().labels),
         };
         OVERHEAD_BYTES
@@ -126,7 +127,11 @@ impl Painter {
         let misfit = || OutputError::Unusable("the result has no such piece; is the client this version?".into());
         let window = piece.layer.window(&self.model)?;
         let shape = self.tiling.shape();
-        if !Window(window).fits(shape.height, shape.width) {
+        let is_series = matches!(self.task, Task::LabelSeries(_));
+        if !Window(window).fits(shape.height, shape.width)
+            || is_series != piece.layer.part.is_some()
+            || (is_series && piece.is_confidence())
+        {
             return Err(misfit());
         }
         let output = piece.layer.output(&self.task, &self.model)?;
@@ -208,6 +213,16 @@ impl Canvas<'_> {
         let Painter { task, model, tiling, conditionals, .. } = self.painter;
         let rect = tiling.rect(tile);
         let garbled = || garbled(&self.layer.path, tile);
+        match self.layer.part {
+            Some(Part::Date(date)) => {
+                return self.encode(rect, &model.map.decode_date(output, rect, date).ok_or_else(garbled)?, emit);
+            }
+            Some(Part::Change) => {
+                let change = model.map.decode_change(output, rect, model.map.hole(tiling.shape().labels));
+                return self.encode(rect, &change.ok_or_else(garbled)?, emit);
+            }
+            None => {}
+        }
         if let Task::LabelGrid(_) = task {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
             if let Some(section) = &mut self.section {

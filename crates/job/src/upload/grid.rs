@@ -60,8 +60,8 @@ struct Cell {
 }
 
 impl GridCut {
-    /// Pieces as near to the size of a tile as the limits allow, and their number.
-    pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool, has_trust: bool) -> Option<(GridCut, u32)> {
+    /// Pieces as near to the size of a tile as the limits allow, and their number. So many `dates` share the limits.
+    pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool, has_trust: bool, dates: u32) -> Option<(GridCut, u32)> {
         // Other planes hold the exact costs themselves.
         let are_words = |planes: Planes| planes.scores.values.steps().is_none();
         let corner = Rect { height: 1, width: 1, ..Rect::default() };
@@ -86,7 +86,9 @@ impl GridCut {
         // Whatever keeps the sample from being read will stop the upload.
         cut.bytes = cut.sampled_bytes(grid).unwrap_or(0);
         // The last blob of each piece is not full.
-        let pieces_max = BLOBS_MAX.checked_sub(cut.bytes / BLOB_BYTES_MAX as u64)?.min(PIECES_MAX.into());
+        let pieces_max = (BLOBS_MAX / u64::from(dates))
+            .checked_sub(cut.bytes / BLOB_BYTES_MAX as u64)?
+            .min((PIECES_MAX / dates).into());
         let pieces = |side: u64| Tiling::new(shape, side).map(Tiling::tiles).filter(|&it| u64::from(it) <= pieces_max);
         let sides = (cut.cell.ilog2()..=PIECE_SIDE_MAX.ilog2()).map(|power| 1 << power);
         let (piece, count) = sides.filter_map(|side| Some((side, pieces(side)?))).next()?;

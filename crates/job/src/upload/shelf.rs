@@ -34,6 +34,11 @@ impl Shelf {
         Shelf { name, pieces, blobs, cached: Owner::new(), cells: Owner::new() }
     }
 
+    /// One that has only some of its pieces.
+    pub fn part(&self, pieces: Range<usize>) -> Option<Shelf> {
+        Some(Shelf::new(self.name.clone(), self.pieces.get(pieces)?.to_vec(), self.blobs.clone()))
+    }
+
     pub fn pieces(&self) -> usize {
         self.pieces.len()
     }

@@ -11,6 +11,7 @@ mod area;
 mod blocks;
 mod borders;
 mod calibration;
+mod clouds;
 mod fill;
 mod filtered;
 mod guide;
@@ -42,6 +43,7 @@ use crate::{Legend, Raster};
 pub use area::Area;
 pub use blocks::in_blocks;
 pub use calibration::Calibration;
+pub use clouds::{Observation, unclouded};
 use filtered::FilteredGrid;
 pub use guide::Guide;
 pub use holes::Holes;
@@ -86,12 +88,16 @@ pub struct Scored {
     /// Whether an [`Area`] will make holes in it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_clipped: bool,
+    /// Whether it is one date of a series, whose holes may be [clouds] and so keep their edges.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_edges_at_holes: bool,
 }
 
 struct ScoredGrid {
     scores: Scores,
     shape: Shape,
     has_holes: bool,
+    has_edges_at_holes: bool,
     penalty: Option<Vec<u32>>,
     strength: u32,
     /// Whether the guide must leave every edge some strength, for the legend's rules.
@@ -164,6 +170,7 @@ impl Scored {
             scale: Scale::Plain { bits: 0 },
             temperature: 0.0,
             is_clipped: false,
+            has_edges_at_holes: false,
         };
         scored.check().map(|()| scored)
     }
@@ -288,8 +295,18 @@ impl Scored {
         let shape = self.shape();
         let filter = self.filter.zip(guide.as_ref().map(|(_, image)| image.clone()));
         let keeps_edges = strength > 0 && self.legend.has_rules_for_borders();
-        let plain =
-            ScoredGrid { scores, shape, has_holes, penalty, strength, keeps_edges, score_shift, remainders, guide };
+        let plain = ScoredGrid {
+            scores,
+            shape,
+            has_holes,
+            has_edges_at_holes: self.has_edges_at_holes,
+            penalty,
+            strength,
+            keeps_edges,
+            score_shift,
+            remainders,
+            guide,
+        };
         let Some((filter, guide)) = filter else { return Ok(Arc::new(plain)) };
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
         let stored = Arc::new(self.raster.opened_as_scores(self.kind == ScoreKind::Logits)?);
@@ -358,7 +375,7 @@ impl Grid for ScoredGrid {
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
         let is_void = self.is_void(rect)?;
         planes.scores = if is_void { self.scores.of_holes(rect) } else { self.scores.read(rect)? };
-        if is_void || planes.reader == seamline_model::planes::Reader::Holes {
+        if (is_void && !self.has_edges_at_holes) || planes.reader == seamline_model::planes::Reader::Holes {
             planes.resize_edges(rect);
             [&mut planes.across, &mut planes.along].into_iter().for_each(|edges| edges.fill(0));
             return Ok(());
@@ -392,7 +409,9 @@ impl ScoredGrid {
             Rim::Unknown => drop_outer_edges(rect, within, [&mut planes.across, &mut planes.along]),
             _ => planes.write_rim(rect),
         }
-        if let Some(valid) = self.scores.valid(rim)? {
+        if !self.has_edges_at_holes
+            && let Some(valid) = self.scores.valid(rim)?
+        {
             holes::cut_edges(rect, (&valid, rim), [&mut planes.across, &mut planes.along]);
         }
         Ok(())

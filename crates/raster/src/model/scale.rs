@@ -89,9 +89,10 @@ impl Scored {
         Ok(Scored { scale, temperature: purpose.temperature, ..self })
     }
 
-    /// Chooses them for a model that [rules](super::Rules) will be added to.
-    pub fn scale_for_rules(&mut self) -> Gauge {
-        let dearest = self.legend.dearest_border(self.smoothing);
+    /// Chooses them for a model that [rules](super::Rules) will be added to. They leave `room` for edges of so
+    /// many more nats.
+    pub fn scale_for_rules(&mut self, room: f64) -> Gauge {
+        let dearest = self.legend.dearest_border(self.smoothing) + room;
         let steps = Steps::fit(dearest, self.temperature, f64::INFINITY);
         self.scale = Scale::Costs(steps);
         Gauge { steps, edge_cost_max: self.smoothing, score_shift: self.score_shift() }

@@ -31,6 +31,8 @@ pub enum Content {
     Marginals(usize),
     /// One `f32`.
     Confidence,
+    /// Three, which are whole numbers: when it last changed, and the codes of its classes before and since.
+    Change,
 }
 
 /// A result, all but its pixels.
@@ -52,7 +54,11 @@ pub struct Product {
 
 impl Content {
     pub(super) fn bands(self) -> usize {
-        if let Content::Marginals(classes) = self { classes } else { 1 }
+        match self {
+            Content::Labels(_) | Content::Confidence => 1,
+            Content::Marginals(classes) => classes,
+            Content::Change => 3,
+        }
     }
 
     /// One value of a pixel without data.

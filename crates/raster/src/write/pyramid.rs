@@ -142,7 +142,12 @@ pub(super) fn shrink(product: &Product, part: Rect, values: &[u8]) -> Vec<u8> {
         let blank = product.nodata().map(|_| super::NO_CLASS);
         return reduce(part, side, 1, values, |labels| commonest(labels, blank));
     }
-    bytemuck::cast_slice(&reduce(part, side, product.content.bands(), &floats(values), mean)).to_vec()
+    // A mean would invent dates and classes.
+    let of_four = |four: [f32; 4]| match product.content {
+        Content::Change => four.into_iter().find(|value| !value.is_nan()).unwrap_or(f32::NAN),
+        _ => mean(four),
+    };
+    bytemuck::cast_slice(&reduce(part, side, product.content.bands(), &floats(values), of_four)).to_vec()
 }
 
 /// One value of each band for every square of four pixels. At an odd edge the last row or column counts twice.

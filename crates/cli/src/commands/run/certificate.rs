@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use seamline_grid_labeling::{LabelConfig, Labeling, certify, certify_until};
 use seamline_io::{CertificateFile, Finished, OutputError, Size};
 use seamline_job::{Model, PlainFile, Task};
-use seamline_model::{Program, Round};
+use seamline_model::{Needs, Program, Round, Tiling};
+use seamline_series::Series;
 use serde_json::Value;
 
 use crate::commands::open_grid;
@@ -15,22 +16,28 @@ pub struct Certificate {
     pub path: PathBuf,
     file: CertificateFile,
     pub place: PlainFile,
-    labeling: Labeling,
-    /// An update cannot be replayed, since the inputs of its parent are gone. Its bound is proved anew by one of these,
-    /// which have ever tighter tolerances and run only until their own bound is as good.
-    provers: Vec<Labeling>,
+    method: Method,
     fraction_bits: u32,
     score_offset: f64,
 }
 
-impl Certificate {
-    pub fn claim(
-        path: &Path,
-        place: Result<PlainFile, OutputError>,
-        model: &Model,
-        task: &Task,
-        memory: Size,
-    ) -> Result<Certificate, Failure> {
+/// How the multipliers are found.
+enum Method {
+    Replay(Box<Labeling>),
+    ReplaySeries(Box<Series>),
+    /// An update cannot be replayed, since the inputs of its parent are gone. Its bound is proved anew by one of these,
+    /// which have ever tighter tolerances and run only until their own bound is as good.
+    Anew(Vec<Labeling>),
+}
+
+impl Method {
+    /// With the job's own program's tiles and needs.
+    fn of(model: &Model, task: &Task) -> Result<(Method, Tiling, Needs), Failure> {
+        if let Task::LabelSeries(config) = task {
+            let series = model.about().series(model.open()?.grids().to_vec(), *config)?;
+            let (tiling, needs) = (series.tiling(), series.needs());
+            return Ok((Method::ReplaySeries(series.into()), tiling, needs));
+        }
         let Some(config) = task.label_config() else {
             return Err(Failure::BadInput("--certificate is for the labeling of a grid; leave it out".into()));
         };
@@ -46,15 +53,33 @@ impl Certificate {
             // A map that has stalled in one update after another has had more rounds than any of those.
             LabelConfig { patience: Some(usual.max_rounds), ..usual },
         ];
-        let provers = tries.into_iter().filter(|_| matches!(task, Task::UpdateGrid(_))).map(with);
-        let file = CertificateFile::create(path, labeling.tiling().shape()).map_err(Failure::from);
-        let (file, ()) = Failure::both(file, check_room_to_certify(&labeling, memory))?;
+        let (tiling, needs) = (labeling.tiling(), labeling.needs());
+        let method = match task {
+            Task::UpdateGrid(_) => Method::Anew(tries.into_iter().map(with).collect::<Result<_, _>>()?),
+            _ => Method::Replay(labeling.into()),
+        };
+        Ok((method, tiling, needs))
+    }
+}
+
+impl Certificate {
+    pub fn claim(
+        path: &Path,
+        place: Result<PlainFile, OutputError>,
+        model: &Model,
+        task: &Task,
+        memory: Size,
+    ) -> Result<Certificate, Failure> {
+        let (method, tiling, needs) = Method::of(model, task)?;
+        let dates = model.about().map.dates.map(|dates| dates.names.len());
+        let file = CertificateFile::create(path, tiling.shape(), dates).map_err(Failure::from);
+        let multipliers = CertificateFile::bytes(tiling.shape(), dates);
+        let (file, ()) = Failure::both(file, check_room_to_certify(multipliers, tiling, needs, memory))?;
         Ok(Certificate {
             path: path.into(),
             file,
             place: place?,
-            labeling,
-            provers: provers.collect::<Result<_, _>>()?,
+            method,
             score_offset: model.about().score_offset,
             fraction_bits: model.about().fraction_bits.unwrap_or(0),
         })
@@ -69,24 +94,33 @@ impl Certificate {
                 .zip(done["bound"].as_i64())
                 .map_or(own.as_f64().map(in_model) <= done["bound"].as_f64(), |(own, due)| own <= due)
         };
-        let proof = match &self.provers[..] {
-            [] => certify(&self.labeling, done["bound_round"].as_u64().expect("the controller names it") as Round)?,
-            provers => provers.iter().find_map(|it| certify_until(it, is_enough).transpose()).ok_or_else(|| {
-                Failure::Failed(
-                    "no certificate was found for the update's bound; leave out --certificate or --update".into(),
-                )
-            })??,
+        let round = || done["bound_round"].as_u64().expect("the controller names it") as Round;
+        let proofs = match &self.method {
+            Method::Replay(labeling) => vec![certify(labeling, round())?],
+            Method::ReplaySeries(series) => seamline_series::certify(series, round())?,
+            Method::Anew(provers) => {
+                vec![provers.iter().find_map(|it| certify_until(it, is_enough).transpose()).ok_or_else(|| {
+                    Failure::Failed(
+                        "no certificate was found for the update's bound; leave out --certificate or --update".into(),
+                    )
+                })??]
+            }
         };
+        let mut proofs = proofs.into_iter();
+        let mut proof = proofs.next().expect("there is a date");
+        for later in proofs {
+            assert_eq!(later.shift, proof.shift, "all dates have one unit");
+            proof.right.extend(later.right);
+            proof.down.extend(later.down);
+        }
         Ok((self.place, self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?))
     }
 }
 
 /// To certify is to replay the job in memory, beside the multipliers: each tile's state, and its records of two rounds.
-fn check_room_to_certify(labeling: &Labeling, available: Size) -> Result<(), Failure> {
-    let needs = labeling.needs();
+fn check_room_to_certify(multipliers: u64, tiling: Tiling, needs: Needs, available: Size) -> Result<(), Failure> {
     let tiles =
-        (needs.state_bytes + 2 * (needs.border_bytes + needs.output_bytes)).saturating_mul(labeling.tiles().into());
-    let multipliers = CertificateFile::bytes(labeling.tiling().shape());
+        (needs.state_bytes + 2 * (needs.border_bytes + needs.output_bytes)).saturating_mul(tiling.tiles().into());
     let needed = Size(multipliers.saturating_add(tiles).saturating_add(needs.workspace_bytes));
     if needed > available {
         let (needed, available) = (needed.exactly(), available.exactly());

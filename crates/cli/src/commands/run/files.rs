@@ -10,6 +10,11 @@ use serde::Deserialize;
 #[derive(Default)]
 pub struct Files {
     pub model: String,
+    /// The inputs of a series' later dates.
+    pub later: Vec<String>,
+    /// The number and the name of each date that is to be written.
+    pub dates: Vec<(usize, String)>,
+    pub change: Option<PathBuf>,
     pub output: Option<PathBuf>,
     pub certificate: Option<PathBuf>,
     pub confidence: Option<PathBuf>,
@@ -24,14 +29,16 @@ pub struct Files {
 impl Files {
     /// Where the result goes, if anywhere.
     pub fn destination(&self) -> Option<Destination> {
-        Some(Destination {
+        let to = Destination {
             path: self.output.clone()?,
+            change: self.change.clone(),
             confidence: self.confidence.clone(),
             trust_map: self.trust_map.clone(),
-            window: None,
             overwrite: self.overwrite,
             require_converged: self.require_converged,
-        })
+            ..Destination::default()
+        };
+        Some(to.for_dates(&self.dates))
     }
 }
 
@@ -78,10 +85,19 @@ pub struct Label {
     /// What to label: see below
     model: String,
 
+    /// For a series, the rasters of the later dates, oldest first. OUT then has {date} in its name
+    later: Vec<String>,
+
     /// Where the labels go. The ending picks the format: .tif for a COG, .vrt or .zarr for a huge map (all three also on
     /// s3://), .npy, .png, or .MAP for a region graph
     #[arg(short, long, value_name = "OUT", required_unless_present_any = NO_OUTPUT)]
     output: Option<PathBuf>,
+
+    // Off by default, since it is one more file. Turn it on if the change is what you deliver. Neither its gain nor its cost
+    // was measured. See journal/a-series-is-a-list-of-maps.md.
+    /// For a series, also write when each pixel last changed, and from which class to which
+    #[arg(long, value_name = "CHANGE.tif")]
+    change: Option<PathBuf>,
 
     // Off by default, since its answer depends on the map that is there, and not on the inputs alone. A correction of
     // 512 x 512 pixels then costs under 1% of a gigapixel's job. Turn it on after any edit of the inputs or the pins. See
@@ -173,14 +189,21 @@ pub fn for_scenes(flag: Arg) -> Arg {
     }
 }
 
-/// The same for `marginals`.
+/// Shows the flags of a series, which only `label` takes.
+pub fn for_label(flag: Arg) -> Arg {
+    if ["dates", "hold"].contains(&flag.get_id().as_str()) { flag.hide(false) } else { flag }
+}
+
+/// Fits the help to `marginals`.
 pub fn for_marginals(flag: Arg) -> Arg {
     if flag.get_id() == "min_area" { flag.hide(true) } else { flag }
 }
 
 impl From<Label> for Files {
-    fn from(Label { model, output, update, changed, confidence, trust_map, certificate }: Label) -> Files {
-        Files { model, output, update, changed, confidence, trust_map, certificate, ..Files::default() }
+    fn from(
+        Label { model, later, output, change, update, changed, confidence, trust_map, certificate }: Label,
+    ) -> Files {
+        Files { model, later, output, change, update, changed, confidence, trust_map, certificate, ..Files::default() }
     }
 }
 

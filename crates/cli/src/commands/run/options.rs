@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use seamline_io::Size;
-use seamline_job::{Goal, Model, Positions, Reading, Settings};
+use seamline_job::{Goal, Model, Positions, Reading, Repeated, Settings};
 use seamline_node::Alone;
 use seamline_node::api::{Input, JobRequest, Priority};
 use serde::de::DeserializeOwned;
@@ -200,8 +200,8 @@ fn address_or_true<'de, D: Deserializer<'de>>(given: D) -> Result<Option<Option<
 }
 
 impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> Arguments<GoalFiles, GoalSettings> {
-    pub fn into_options(self, goal: Goal) -> JobOptions {
-        JobOptions {
+    pub fn into_options(self, goal: Goal) -> Result<JobOptions, Failure> {
+        let options = JobOptions {
             goal,
             files: Files {
                 overwrite: self.replacing.overwrite,
@@ -213,7 +213,8 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
             reading: self.reading,
             resources: self.resources,
             on: self.on,
-        }
+        };
+        options.with_dates()
     }
 
     fn read(goal: Goal, mut keywords: Keywords) -> Result<JobOptions, Failure>
@@ -221,7 +222,8 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
         GoalFiles: DeserializeOwned,
         GoalSettings: DeserializeOwned,
     {
-        let arguments = Self {
+        let repeated = Repeated { guides: keywords.take_repeats("guide")?, pins: keywords.take_repeats("pins")? };
+        let mut arguments = Self {
             files: keywords.take()?,
             replacing: keywords.take()?,
             settings: keywords.take()?,
@@ -232,7 +234,8 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
             on: keywords.take()?,
         };
         keywords.finish()?;
-        Ok(arguments.into_options(goal))
+        arguments.reading.series.repeated = repeated;
+        arguments.into_options(goal)
     }
 }
 
@@ -257,6 +260,15 @@ impl JobOptions {
     pub fn with_origins(mut self, origins: impl IntoIterator<Item = (String, String)>) -> JobOptions {
         self.reading.map.origins = origins.into_iter().map(|(key, origin)| (key, origin.into())).collect();
         self
+    }
+
+    /// Tells the reading of a series' inputs and of its maps, and the files of its dates.
+    fn with_dates(mut self) -> Result<JobOptions, Failure> {
+        let (files, series) = (&mut self.files, &mut self.reading.series);
+        series.later.clone_from(&files.later);
+        series.held_maps = series.hold.as_ref().and(files.output.as_ref()).map(|path| path.to_string_lossy().into());
+        files.dates = series.written(&files.model)?;
+        Ok(self)
     }
 
     /// Refuses an option that would have no effect.
@@ -288,6 +300,16 @@ impl JobOptions {
             refuse_any(&needs_the_client, "cannot be used with --detach; leave it out")?;
         }
         refuse_any(&[("changed", !files.changed.is_empty() && !files.update)], "is for an update; give --update too")?;
+        if self.reading.series.is_series() {
+            let needs_one_date = [
+                ("confidence", files.confidence.is_some()),
+                ("trust-map", files.trust_map.is_some()),
+                ("update", files.update),
+            ];
+            refuse_any(&needs_one_date, "is for a single date, and not for a series; leave it out")?;
+        } else {
+            refuse_any(&[("change", files.change.is_some())], "is for a series; give an input for each date")?;
+        }
         if files.output.is_none() {
             refuse_any(&[("update", files.update)], "starts from the map at OUT; give --output too")?;
             refuse_any(
@@ -295,7 +317,11 @@ impl JobOptions {
                 "guards OUT; give --output too",
             )?;
             refuse_any(
-                &[("confidence", files.confidence.is_some()), ("trust-map", files.trust_map.is_some())],
+                &[
+                    ("confidence", files.confidence.is_some()),
+                    ("trust-map", files.trust_map.is_some()),
+                    ("change", files.change.is_some()),
+                ],
                 "is written with the result; give --output too",
             )?;
         }

@@ -1,0 +1,142 @@
+"""A series as Python gives it: a list of paths, or an array with the time axis that its user names."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from . import _native
+from ._errors import BadInput
+
+# The keywords that may differ by date, with the axes of one date's array.
+AXES_OF_A_DATE = {"guide": 3, "pins": 2}
+
+
+@dataclass(frozen=True)
+class Dated:
+    """A keyword's values for some dates, by their names."""
+
+    values: dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Stack:
+    """The model of each date, oldest first."""
+
+    models: list[Any]
+    names: list[str]
+    held: int
+    """So many of the first keep the maps that they have."""
+    time: Any = None
+    """The coordinate of the dates, or the name of their dimension, if the input was an xarray."""
+
+    @property
+    def written(self) -> list[tuple[int, str]]:
+        return list(enumerate(self.names))[self.held :]
+
+
+def written_dates(model: Any) -> list[tuple[int, str]]:
+    return model.written if isinstance(model, Stack) else []
+
+
+def is_path(value: Any) -> bool:
+    return isinstance(value, (str, os.PathLike))
+
+
+def as_series(model: Any, options: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
+    """A `Stack` in the place of a model of several dates, and its options without `time`. It computes no array."""
+    options = dict(options)
+    time = options.pop("time", None)
+    is_list_of_paths = isinstance(model, (list, tuple)) and len(model) > 1 and all(map(is_path, model))
+    if time is None and not is_list_of_paths:
+        if options.get("dates") is not None:
+            raise BadInput(
+                "dates= names the dates of a series; give a list of paths, or name the array's time axis with time="
+            )
+        return model, options
+    models, coordinate = along(model, time or 0, "the model"), coordinate_of(model, time)
+    if len(models) < 2:
+        raise BadInput(f"a series has at least 2 dates, and the model has {len(models)}; leave out time= for one")
+    given = options.get("dates")
+    if given is None and not is_list_of_paths:
+        given = range(len(models)) if coordinate is None else coordinate.values
+    inputs = [os.fspath(it) if is_path(it) else "" for it in models]
+    hold = None if options.get("hold") is None else as_names([options["hold"]])[0]
+    names = [name for _, name in _native.written_dates(inputs, [] if given is None else as_names(given), None)]
+    held = len(names) - len(_native.written_dates(inputs, names, hold))
+    for key, axes in AXES_OF_A_DATE.items():
+        if options.get(key) is not None:
+            options[key] = by_date(options[key], key, names, time, coordinate, axes)
+    dimension = time if isinstance(time, str) else None
+    return Stack(models, names, held, dimension if coordinate is None else coordinate), options | {
+        "dates": names,
+        "hold": hold,
+    }
+
+
+def as_names(dates: Any) -> list[str]:
+    if isinstance(dates, str):
+        return dates.split(",")
+    values = np.asarray(dates.values if hasattr(dates, "dims") else list(dates))
+    if values.dtype.kind == "M":
+        # A colon is unfit for a file's name.
+        return [str(name).replace(":", "") for name in np.datetime_as_string(values, unit="auto")]
+    return [str(value) for value in values.tolist()]
+
+
+def along(value: Any, time: str | int, what: str) -> list[Any]:
+    """Its part for each date."""
+    if isinstance(value, (list, tuple)) and time == 0:
+        return list(value)
+    if isinstance(time, str):
+        if time not in getattr(value, "dims", ()):
+            raise BadInput(
+                f"{what} has no dimension {time!r}; give time= an xarray's dimension, or the number of an axis"
+            )
+        return [value.isel({time: date}, drop=True) for date in range(value.sizes[time])]
+    if hasattr(value, "dims"):
+        raise BadInput(f"{what} has named dimensions, so give time= one of {tuple(value.dims)}")
+    if time not in (0, 1) or len(getattr(value, "shape", ())) != 4:
+        raise BadInput(f"{what} has no time axis {time!r}; give (dates, classes, y, x) with time=0, or a list of dates")
+    return [value[(slice(None),) * time + (date,)] for date in range(value.shape[time])]
+
+
+def coordinate_of(model: Any, time: Any) -> Any:
+    if not isinstance(time, str) or time not in model.coords:
+        return None
+    values = model[time].values
+    if values.dtype.kind in "iufM" and not (values[1:] > values[:-1]).all():
+        raise BadInput(f"the model's {time} does not rise, and a series is given oldest first; use sortby({time!r})")
+    return model[time].variable
+
+
+def by_date(value: Any, key: str, names: list[str], time: Any, coordinate: Any, axes: int) -> Any:
+    """The value as it is if it holds for all dates, and else a `Dated`."""
+    if isinstance(value, Mapping) and not hasattr(value, "dims"):
+        keys = as_names(value)
+        if unknown := [name for name in keys if name not in names]:
+            raise BadInput(f"{key}= names {unknown[0]!r}, and the dates are {names}")
+        return Dated(dict(zip(keys, value.values(), strict=True)))
+    if hasattr(value, "dims"):
+        if time not in value.dims:
+            return value
+        if (
+            coordinate is not None
+            and time in value.coords
+            and not np.array_equal(value[time].values, coordinate.values)
+        ):
+            raise BadInput(f"{key} has another {time} than the model; align them, or give a dict by the dates' names")
+        parts = along(value, time, key)
+    elif isinstance(value, (list, tuple)):
+        parts = list(value)
+    elif len(getattr(value, "shape", ())) == axes + 1 and (key, value.shape[0]) != ("pins", 1):
+        parts = along(value, time, key) if axes == 3 and time == 1 else [value[date] for date in range(value.shape[0])]
+    else:
+        return value
+    if len(parts) != len(names):
+        raise BadInput(f"{key} has {len(parts)} dates, and the model {len(names)}; give one for all, or one for each")
+    return Dated({name: part for name, part in zip(names, parts, strict=True) if part is not None})

@@ -20,6 +20,9 @@ use crate::series::{Border, Note, Series};
 use crate::visit::STRIP_DEPTH;
 use crate::{output, tile};
 
+/// A tile retires after at least so many rounds without progress in or near it.
+const PATIENCE_MIN: Round = 8;
+
 /// The most pixels in one tile, times its dates.
 const TILE_PIXELS_MAX: u64 = 1 << 30;
 
@@ -27,16 +30,16 @@ const TILE_PIXELS_MAX: u64 = 1 << 30;
 fn workspace_bytes(Rect { height, width, .. }: Rect, dates: usize, labels: usize, plane_bytes: u64) -> u64 {
     // Pins, the best labels, the last and the new ones, and the output.
     const LABEL_BYTES: usize = 8;
-    let strip = 2 * STRIP_DEPTH as usize;
-    let (height, width) = (height.max(strip), width.max(strip));
+    // Only the strips of round 1 can be larger than a tile.
+    let [height, width] = [height, width].map(|own| own.max(2 * STRIP_DEPTH as usize));
     let ends = 8 * End::bytes_max(2 * (height + width), dates, labels);
     (tile::bytes_max(height, width, dates, labels) + ends + height * width * dates * LABEL_BYTES) as u64
         + (height.next_multiple_of(16) * width.next_multiple_of(16)) as u64 * plane_bytes
 }
 
-/// The side of a series' tiles, unless the user gives one: the largest of a few whose visit cannot need more than a gibibyte.
+/// The side of a series' tiles, unless the user gives one: the largest of a few whose visit cannot need more than 1.5 GiB.
 pub fn tile_for(shape: Shape, dates: usize) -> u64 {
-    const BYTES_MAX: u64 = 1 << 30;
+    const BYTES_MAX: u64 = 3 << 29;
     let plane_bytes = dates as u64 * Planes::pixel_bytes_max::<f32>(shape.labels);
     let fits = |&side: &u64| {
         let (height, width) = (side.min(shape.height) as usize, side.min(shape.width) as usize);
@@ -72,7 +75,9 @@ impl Series {
             offset_shift: OFFSET_BITS - model.dates[0].score_shift(),
             unseen: model.dates.iter().map(|grid| i128::from(grid.remainders().unseen)).sum(),
         };
-        let schedule = Schedule { lenient_rounds: 0, ..Schedule::new(&config, tiling) };
+        // News crosses one tile in a round, so small tiles need more rounds. Those of large ones are dear.
+        let patience = config.patience.unwrap_or(PATIENCE_MIN.max((512 / config.tile.max(8)) as Round));
+        let schedule = Schedule { lenient_rounds: 0, patience, ..Schedule::new(&config, tiling) };
         Ok(Series { model, policy, schedule, guesses: Guesses::default() })
     }
 
@@ -184,7 +189,7 @@ impl Algorithm for Series {
         {
             let (first, side) = if side.is_first() { (tile, side) } else { (other, side.opposite()) };
             if !self.guesses.has(first, side) {
-                expect(self.strip(first, side).0);
+                expect(self.strip(first, side, STRIP_DEPTH, 0).rect);
             }
         }
     }
@@ -197,11 +202,7 @@ impl Algorithm for Series {
         let (mut palettes, mut energy, mut progress_round) = (Palettes::new(&self.model), inside.energy, 0);
         let (mut seams, mut neighbours, mut is_alone) = (Balance::default(), Balance::default(), true);
         for ((side, _), (own, other)) in self.tiling().neighbours(tile).zip(record.borders.iter().zip(&inbox)) {
-            let borders = if side.is_first() { [own, other] } else { [other, own] };
-            let [Some(first), Some(second)] = borders.map(|border| End::decode(&border.end, &mut palettes)) else {
-                continue;
-            };
-            let sums = seam::sums(&mut palettes, &first, &second);
+            let Some(sums) = seam::sums(&mut palettes, side, [&own.end, &other.end]) else { continue };
             // Both tiles evaluate the seam, but only the left or upper one adds it to the job's sums.
             if side.is_first() {
                 (energy, bound, remainder) = (energy + sums.energy, bound + sums.bound, remainder + sums.remainder);

@@ -18,7 +18,8 @@
 //!
 //! A tile holds all dates of its ground, and has four sides. In round 1 it guesses each seam from a narrow strip over it,
 //! as its neighbour does, and solves its pixels. Most jobs end there. In later rounds, tiles with more than their share of
-//! the gap take their neighbours' messages by turns, and solve their pixels again.
+//! the gap take their neighbours' messages by turns, and solve their pixels again. Twice they first guess their poor
+//! seams anew, from far wider strips.
 //!
 //! | Module | Purpose |
 //! |---|---|

@@ -20,7 +20,7 @@ pub const DATES_MAX: usize = 250;
 /// The most words that a label costs or an edge charges.
 pub(crate) const CLIP: i32 = 1 << 25;
 
-/// In the bound, what a forbidden step costs, and a label that a pin rules out. Any finite cost keeps the bound true.
+/// In the sweeps, what a forbidden step costs, and a label that a pin rules out. Any finite cost keeps the bound true.
 pub(crate) const BAN: i32 = 1 << 26;
 
 /// The dearest ordinary edge or change costs fewer words than 2^this, but at least half as many.
@@ -184,8 +184,14 @@ impl Model {
                 tables.push(table);
             }
         }
+        let mut dearest = dates.iter().map(|grid| dearest_edge(&**grid)).fold(changes.cost, u64::max);
+        // A rule can force a label that costs far more than weak edges do. The steps of scores with fractions show that
+        // range, unless they have been fitted to an edge that forbids its pair.
+        let is_ordinary = |table: &Table| greatest_allowed(&table.penalties) == table.greatest;
+        if changes.forbidden.contains(&true) && dates[0].remainders().in_costs && tables.iter().all(is_ordinary) {
+            dearest = dearest.max(1 << (13 + dates[0].score_shift()));
+        }
         // Without edges or a change cost, a score's 16 bits are the only measure.
-        let dearest = dates.iter().map(|grid| dearest_edge(&**grid)).fold(changes.cost, u64::max);
         let bits = dearest.checked_ilog2().unwrap_or(10 + dates[0].score_shift()) + 1;
         let unit = Unit { down: bits.saturating_sub(DEAREST_BITS), up: DEAREST_BITS.saturating_sub(bits) };
         let (change_cost, change_words) = (changes.cost, unit.charge(changes.cost as u32, 1));

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use seamline_grid_labeling::codec::{compress, decompress};
-use seamline_model::{Label, codec};
+use seamline_model::{Label, Side, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Way;
@@ -137,8 +137,10 @@ pub(crate) struct SeamSums {
     pub local_gap: i64,
 }
 
-/// From the ends of its left or upper tile, and of the other.
-pub(crate) fn sums(palettes: &mut Palettes<'_>, first: &OpenEnd, second: &OpenEnd) -> SeamSums {
+/// Of the seam on one side of a tile, from that tile's end and the other's. `None` if it has no edges.
+pub(crate) fn sums(palettes: &mut Palettes<'_>, side: Side, [own, other]: [&[u8]; 2]) -> Option<SeamSums> {
+    let (own, other) = (End::decode(own, palettes)?, End::decode(other, palettes)?);
+    let (first, second) = if side.is_first() { (own, other) } else { (other, own) };
     let (model, mut sender) = (palettes.model, Sender::default());
     let remainders = Vec::from_iter(model.dates.iter().map(|grid| grid.remainders().of_edges(&**grid)));
     let (mut energy, mut remainder, mut bound, mut given) = (0, 0, 0, 0);
@@ -151,7 +153,7 @@ pub(crate) fn sums(palettes: &mut Palettes<'_>, first: &OpenEnd, second: &OpenEn
     }
     let (energy, bound) = (model.unit.sum_of_units(energy + remainder), model.unit.sum_of_words(bound));
     let local_gap = energy + model.unit.sum_of_words(given) - bound;
-    SeamSums { energy, remainder: model.unit.sum_of_units(remainder), bound, local_gap }
+    Some(SeamSums { energy, remainder: model.unit.sum_of_units(remainder), bound, local_gap })
 }
 
 /// Two ends that make both tiles start from the same flow, from those that a strip over the seam has found. That flow is

@@ -2,74 +2,111 @@
 //!
 //! A tile keeps no messages, so each visit starts from the costs, its last labels and its neighbours' ends.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use seamline_grid_labeling::Certificate;
+use seamline_grid_labeling::schedule::share;
 use seamline_grid_labeling::trust::Trust;
 use seamline_grid_labeling::wake::{Balance, Progress, Standing};
 use seamline_model::algorithm::{RecordOf, Turn};
 use seamline_model::report::Digest;
-use seamline_model::{InputError, Label, Planes, Record, Rect, Side, TileId, codec};
+use seamline_model::{InputError, Label, Planes, Record, Rect, Round, Side, TileId, codec};
 
 use crate::output;
+use crate::palette::Palettes;
 use crate::seam::{self, End, OpenEnd};
 use crate::series::{Border, Note, Series};
 use crate::tile::{Effort, Source, Tile};
 
-/// A seam is guessed from a strip that reaches so many pixels into either tile.
+/// In round 1, a seam is guessed from a strip that reaches so many pixels into either tile.
 pub(crate) const STRIP_DEPTH: u64 = 16;
 
-/// The sweeps of a strip.
-const STRIP_SWEEPS: u32 = 14;
-
-/// How far a first visit follows the labels of the strips. That settles the ties which their messages leave.
+/// How far a visit follows the labels of a strip. That settles the ties which its messages leave.
 const STRIP_TRUST: Trust = Trust(1);
 
+/// The rounds in which a tile guesses a poor seam again, and the eighths of a tile that those strips reach into either side.
+/// Where an area is decided by evidence that lies far from the seam, the tiles would take many turns to agree.
+const DEEP_ROUNDS: [(Round, u64); 2] = [(2, 2), (7, 3)];
+
+/// How far visits follow their neighbours' labels in those rounds and the next. Those labels are about to change.
+const DEEP_TRUST: Trust = Trust(2);
+
+/// A seam is poor if its gap is this part of what its tile is allowed.
+const POOR_SEAM: f64 = 0.2;
+
+/// A rectangle over a seam.
+pub(crate) struct Strip {
+    pub rect: Rect,
+    /// How many of its rows or columns lie before the seam, and which of the others the seam crosses.
+    before: usize,
+    edges: Range<usize>,
+}
+
 impl Series {
-    /// The strip over the seam to the right of a tile or below it, and how many of its pixels lie before the seam.
-    pub(crate) fn strip(&self, tile: TileId, side: Side) -> (Rect, usize) {
-        let (rect, shape) = (self.tiling().rect(tile), self.tiling().shape());
-        let across = |seam: u64, end: u64| {
-            let start = seam.saturating_sub(STRIP_DEPTH);
-            (start, ((seam + STRIP_DEPTH).min(end) - start) as usize, (seam - start) as usize)
-        };
-        if side.is_upright() {
-            let (left, width, before) = across(rect.right(), shape.width);
-            (Rect { left, width, ..rect }, before)
+    /// The one over the seam to the right of a tile or below it, which goes on for `margin` pixels beyond the seam's ends.
+    pub(crate) fn strip(&self, tile: TileId, side: Side, depth: u64, margin: u64) -> Strip {
+        let (own, all) = (self.tiling().rect(tile), self.tiling().shape().rect());
+        let (deep, long) = (own.grown(depth, all), own.grown(margin, all));
+        let (rect, before, skipped, length) = if side.is_upright() {
+            let left = own.right().saturating_sub(depth);
+            let rect = Rect { left, width: (deep.right() - left) as usize, ..long };
+            (rect, own.right() - left, own.top - long.top, own.height)
         } else {
-            let (top, height, before) = across(rect.bottom(), shape.height);
-            (Rect { top, height, ..rect }, before)
-        }
+            let top = own.bottom().saturating_sub(depth);
+            let rect = Rect { top, height: (deep.bottom() - top) as usize, ..long };
+            (rect, own.bottom() - top, own.left - long.left, own.width)
+        };
+        Strip { rect, before: before as usize, edges: skipped as usize..skipped as usize + length }
     }
 
     /// A guess at both ends of that seam. It is empty if the seam has no edges.
-    fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
-        let (rect, before) = self.strip(tile, side);
+    fn guess(&self, tile: TileId, side: Side, depth: u64, margin: u64) -> Result<Bytes, InputError> {
+        let Strip { rect, before, edges } = self.strip(tile, side, depth, margin);
         let source = Source::read(&self.model, rect)?;
         let mut strip = Tile::open(&source, None)?;
-        strip.open_up(STRIP_SWEEPS);
-        let [first, second] = strip.cut(side.opposite(), before).map(|end| end.open(&mut strip.palettes));
+        strip.solve(Effort { aim: 0.5 * self.policy.config.tolerance, opening_sweeps: 8, sweeps: 40 });
+        let [first, second] = strip.cut(side.opposite(), before, edges).map(|end| end.open(&mut strip.palettes));
         if !self.model.has_unseen_edges() && first.end.strengths.iter().all(|&strength| strength == 0) {
             return Ok(Bytes::new());
         }
         Ok(codec::encode(&seam::meet_halfway(&mut strip.palettes, &first, &second).map(|end| end.encode())))
     }
 
-    /// The other end of each of a tile's seams, in the order of its neighbours.
-    fn other_ends(&self, turn: &Turn<'_, Self>) -> Result<Vec<Bytes>, InputError> {
-        if turn.record.note.standing.visits > 0 {
-            return Ok(turn.inbox.iter().map(|border| border.end.clone()).collect());
-        }
-        let seams = Vec::from_iter(self.tiling().neighbours(turn.tile));
-        let mut ends = vec![Bytes::new(); seams.len()];
-        // Right and below come first, since another thread may be making the guesses for the left and the top just now.
-        for (i, &(side, other)) in seams.iter().enumerate().rev() {
-            if !self.model.is_void(self.tiling().rect(other))? {
-                let (first, towards) = if side.is_first() { (turn.tile, side) } else { (other, side.opposite()) };
-                let guess = self.guesses.take(first, towards, || self.guess(first, towards))?;
-                ends[i] = codec::decode::<[Bytes; 2]>(&guess)[usize::from(side.is_first())].clone();
+    fn is_poor(&self, turn: &Turn<'_, Self>, side: Side, [own, other]: [&Border; 2]) -> bool {
+        let allowed = share(POOR_SEAM * self.policy.config.tolerance, turn.record.note.inside.energy);
+        seam::sums(&mut Palettes::new(&self.model), side, [&own.end, &other.end])
+            .is_some_and(|sums| sums.local_gap > allowed)
+    }
+
+    /// The other end of one of a tile's seams, or a guess at it, and how far its labels are to be followed.
+    fn other_end(
+        &self,
+        turn: &Turn<'_, Self>,
+        seam: usize,
+        (side, other): (Side, TileId),
+    ) -> Result<(Bytes, Trust), InputError> {
+        let (first, towards) = if side.is_first() { (turn.tile, side) } else { (other, side.opposite()) };
+        let eighths_in = |round: Round| DEEP_ROUNDS.into_iter().find(|deep| deep.0 == round).map(|deep| deep.1);
+        let guess = if turn.record.note.standing.visits == 0 {
+            if self.model.is_void(self.tiling().rect(other))? {
+                return Ok((Bytes::new(), Trust::NONE));
             }
-        }
-        Ok(ends)
+            self.guesses.take(first, towards, || self.guess(first, towards, STRIP_DEPTH, 0))?
+        } else if let Some(depth) = eighths_in(turn.round).map(|eighths| self.tiling().edge() * eighths / 8)
+            && depth > STRIP_DEPTH
+            && self.is_poor(turn, side, [&turn.record.borders[seam], &turn.inbox[seam]])
+        {
+            self.guess(first, towards, depth, self.tiling().edge() / 8)?
+        } else {
+            let trust = if eighths_in(turn.round).or(eighths_in(turn.round - 1)).is_some() {
+                DEEP_TRUST
+            } else {
+                self.schedule.trust(turn.round, side)
+            };
+            return Ok((turn.inbox[seam].end.clone(), trust));
+        };
+        Ok((codec::decode::<[Bytes; 2]>(&guess)[usize::from(side.is_first())].clone(), STRIP_TRUST))
     }
 
     fn standing_after(&self, turn: &Turn<'_, Self>) -> Standing {
@@ -115,8 +152,8 @@ impl Series {
     fn effort_of(&self, turn: &Turn<'_, Self>) -> Effort {
         let tolerance = turn.directive.tolerance(self.policy.config.tolerance);
         match turn.record.note.standing.visits {
-            0 => Effort { aim: 0.6 * tolerance, opening_sweeps: 4, sweeps: 80 },
-            _ => Effort { aim: 0.4 * tolerance, opening_sweeps: 8, sweeps: 200 },
+            0 => Effort { aim: 0.6 * tolerance, opening_sweeps: 4, sweeps: 60 },
+            _ => Effort { aim: 0.4 * tolerance, opening_sweeps: 6, sweeps: 120 },
         }
     }
 
@@ -131,7 +168,11 @@ impl Series {
         if is_first && model.is_void(rect)? {
             return self.skip(turn, rect);
         }
-        let others = self.other_ends(turn)?;
+        let mut others = Side::ALL.map(|_| (Bytes::new(), Trust::NONE));
+        // Right and below come first, since another thread may be making the guesses for the left and the top just now.
+        for (seam, beyond) in Vec::from_iter(self.tiling().neighbours(turn.tile)).into_iter().enumerate().rev() {
+            others[beyond.0 as usize] = self.other_end(turn, seam, beyond)?;
+        }
         let source = Source::read(model, rect)?;
         let input_hash = source.hash();
         if !is_first && input_hash != before.input_hash {
@@ -140,11 +181,7 @@ impl Series {
         let last_labels = |date| output::decode_labels(&turn.record.output, rect, date).expect("an output of this job");
         let start = (!is_first).then(|| Vec::from_iter((0..model.dates.len()).map(last_labels)));
         let mut tile = Tile::open(&source, start.as_deref())?;
-        let mut beyond: [_; 4] = Default::default();
-        for ((side, _), end) in self.tiling().neighbours(turn.tile).zip(&others) {
-            let trust = if is_first { STRIP_TRUST } else { self.schedule.trust(turn.round, side) };
-            beyond[side as usize] = End::decode(end, &mut tile.palettes).map(|end| (end, trust));
-        }
+        let beyond = others.map(|(end, trust)| Some((End::decode(&end, &mut tile.palettes)?, trust)));
         tile.join(beyond);
         tile.solve(self.effort_of(turn));
         let ends =

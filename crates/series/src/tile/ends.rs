@@ -1,5 +1,7 @@
 //! A tile's ends of its seams: what it takes from the edges there, and what it gives them in return.
 
+use std::ops::Range;
+
 use seamline_grid_labeling::Certificate;
 use seamline_grid_labeling::trust::Trust;
 use seamline_model::{Label, Side};
@@ -121,13 +123,19 @@ impl Tile<'_> {
         ends
     }
 
-    /// The two ends that a seam would have, if it ran `depth` pixels inside the left or the top `side`.
-    pub fn cut(&mut self, side: Side, depth: usize) -> [End; 2] {
+    /// The two ends that a seam would have, if it ran `depth` pixels inside the left or the top `side` and crossed these `edges`.
+    pub fn cut(&mut self, side: Side, depth: usize, edges: Range<usize>) -> [End; 2] {
         let (all, dates, mut vector) = (self.all.clone(), self.dates(), Vec::new());
         let mut end_of = |tile: &mut Self, way: Way| {
             tile.pass(&all, way, Pace::STILL);
             let (mut end, towards) = (End::default(), way.sides()[axis(side)]);
-            for spot in tile.layout.line(side, depth - 1 + way as usize).map(|pixel| tile.layout.spot(pixel)) {
+            for spot in tile
+                .layout
+                .line(side, depth - 1 + way as usize)
+                .take(edges.end)
+                .skip(edges.start)
+                .map(|pixel| tile.layout.spot(pixel))
+            {
                 let cell = &tile.cells[spot.cell];
                 end.begin_edge(&cell.palette);
                 for date in 0..dates {

@@ -10,10 +10,13 @@ use seamline_model::{Side, vectorised};
 
 use super::Tile;
 use super::cell::{Cell, Labels, Measures};
-use super::sweep::{Room, answer_flows, fetch_answers, flow, send_in_time};
+use super::sweep::{Room, answer_flows, fetch_answers, flow, prefetch_flows, send_in_time};
 use crate::lanes::{LANES, Sum, Words, splat};
 use crate::layout::Way;
-use crate::model::{BAN, Model};
+use crate::model::Model;
+
+/// What a forbidden step costs here. It is more than the sweeps have room for, since a rule can force many dear labels.
+const STRICT_BAN: i32 = 1 << 29;
 
 #[inline(always)]
 fn bound_of<S: Simd>(model: &Model, cell: &Cell, room: &mut Room) -> i64 {
@@ -31,6 +34,7 @@ fn bound_of<S: Simd>(model: &Model, cell: &Cell, room: &mut Room) -> i64 {
             let (along_columns, from_strip) = others.split_at_mut(planes);
             let mut least = splat::<S>(i32::MAX);
             for k in 0..planes {
+                prefetch_flows(slots.as_ptr().wrapping_add(k), Way::Forward);
                 let flows = [flow::<S>(&slots[k].messages[0]), flow::<S>(&slots[k].messages[1])];
                 let from_above = Way::Forward.shifted(along_columns[k].load::<S>(), from_strip[k].0[diagonal]);
                 let answers = along_rows[k].load::<S>() + from_above;
@@ -40,7 +44,13 @@ fn bound_of<S: Simd>(model: &Model, cell: &Cell, room: &mut Room) -> i64 {
             }
             bound.add(least);
             if date + 1 < dates {
-                send_in_time(model, (&cell.steps[Way::Forward as usize], BAN), (chains, least), charges, in_time);
+                send_in_time(
+                    model,
+                    (&cell.steps[Way::Forward as usize], STRICT_BAN),
+                    (chains, least),
+                    charges,
+                    in_time,
+                );
             }
             let inner = &*cell.links[Way::Forward as usize][model.table_of[date]].inner;
             let strengths = &cell.strengths[Way::Forward as usize][diagonal * dates + date];

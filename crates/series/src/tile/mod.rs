@@ -35,7 +35,7 @@ use crate::palette::Palettes;
 const WINNERS_MAX: usize = 20;
 
 /// Palettes are widened until a tile's cells have so many planes on average, or else until it has this much memory.
-const PLANES_MAX: usize = 32;
+const PLANES_MAX: usize = 24;
 const FREE_BYTES: usize = 64 << 20;
 
 pub(crate) struct Tile<'a> {

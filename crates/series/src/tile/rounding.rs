@@ -9,7 +9,7 @@ use seamline_model::{Label, Side, vectorised};
 
 use super::Tile;
 use super::cell::{Cell, Labels};
-use super::sweep::{Room, send_in_time};
+use super::sweep::{Room, prefetch_flows, send_in_time};
 use crate::lanes::{LANES, Words, splat};
 use crate::layout::{Pixel, Spot, Way};
 use crate::model::Model;
@@ -40,6 +40,7 @@ fn weigh_histories<S: Simd>(
         let mut least = splat::<S>(i32::MAX);
         costs[planes - 1] = Words([REST; LANES]);
         for (k, (&label, slot)) in named.iter().zip(&cell.slots[start..]).enumerate() {
+            prefetch_flows(slot, if follows_flows { Way::Forward } else { Way::Backward });
             let label = splat::<S>(label.into());
             let mut cost = slot.cost.load::<S>() + in_time[k].load::<S>();
             for axis in 0..2 {

@@ -5,7 +5,7 @@
 //! bound may then fall for a while, but it needs a fifth of the sweeps. See journal/series-two-designs.md.
 
 use fearless_simd::prelude::*;
-use seamline_model::simd::Simd;
+use seamline_model::simd::{Simd, prefetch};
 use seamline_model::vectorised;
 
 use super::Tile;
@@ -14,6 +14,20 @@ use crate::lanes::{LANES, Vector, Words, least_of, splat};
 use crate::layout::Way;
 use crate::model::{BAN, CLIP, Model};
 use crate::palette::Transfer;
+
+/// A tile is far larger than the cache, so a pass asks for the first bytes of a slot that it will soon reach.
+#[inline(always)]
+fn prefetch_ahead(slot: *const Slot, way: Way, bytes: usize) {
+    const SLOTS_AHEAD: isize = 16;
+    let later = slot.wrapping_offset(if way == Way::Forward { SLOTS_AHEAD } else { -SLOTS_AHEAD }).cast::<Words>();
+    (0..bytes / size_of::<Words>()).for_each(|line| prefetch(later.wrapping_add(line)));
+}
+
+/// The same for only the cost and the flows.
+#[inline(always)]
+pub(super) fn prefetch_flows(slot: *const Slot, way: Way) {
+    prefetch_ahead(slot, way, 3 * size_of::<Words>());
+}
 
 /// How shares move, in 64ths: of the difference between the column and the row, of that between both and twice the chain,
 /// and of the last move.
@@ -26,6 +40,7 @@ pub(super) struct Pace {
 
 impl Pace {
     pub const USUAL: Pace = Pace { across: 12, chain: 8, momentum: 46 };
+    pub const LONG: Pace = Pace { across: 6, chain: 4, momentum: 56 };
     pub const COOL: Pace = Pace { across: 16, chain: 11, momentum: 24 };
     /// It only makes the messages that follow from the shares.
     pub const STILL: Pace = Pace { across: 0, chain: 0, momentum: 0 };
@@ -164,6 +179,7 @@ fn pass_over<S: Simd>(model: &Model, cell: &mut Cell, way: Way, pace: Pace, room
             let (from_strip, to_strip) = (&from_strip[..planes], &mut to_strip[..planes]);
             let mut least = [splat::<S>(i32::MAX); 3];
             for k in 0..planes {
+                prefetch_ahead(&slots[k], way, size_of::<Slot>());
                 let down = way.shifted(along_columns[k].load::<S>(), from_strip[k].0[diagonal]);
                 let sent = relax::<S>(&mut slots[k], [along_rows[k].load(), down, in_time[k].load()], pace);
                 (rows[k], columns[k], chains[k]) = (Words::of(sent[0]), Words::of(sent[1]), Words::of(sent[2]));

@@ -9,6 +9,7 @@ use seamline_model::simd::Simd;
 use seamline_model::{LABELS_MAX, Label, vectorised};
 
 use super::Tile;
+use super::cell::Slot;
 use super::source::ROUGH_BITS;
 use super::sweep::send_in_time;
 use crate::lanes::{LANES, Words, least_of};
@@ -69,15 +70,14 @@ impl Tile<'_> {
         merits
     }
 
-    /// Returns whether the cell has gained planes.
-    pub(super) fn widen(&mut self, costs: &[[Costs<'_>; 2]], index: usize) -> bool {
+    pub(super) fn widen(&mut self, costs: &[[Costs<'_>; 2]], index: usize) {
         let old = self.cells[index].palette.clone();
         if old.rest.is_empty() || self.spare_planes == 0 {
-            return false;
+            return;
         }
         let places = vectorised!(self.model.isa, S => self.contested::<S>(index));
         if places.is_empty() {
-            return false;
+            return;
         }
         let mut merits = if old.rest.len() > GAIN_MIN { self.merits(costs, index, &places) } else { [0; LABELS_MAX] };
         // The rest stands for all of the neighbours' labels at once, so those come first.
@@ -100,7 +100,7 @@ impl Tile<'_> {
         let cell = &mut self.cells[index];
         for (new, former) in slots.chunks_mut(origins.len()).zip(cell.slots.chunks(old.len())) {
             for (slot, &origin) in new.iter_mut().zip(&origins) {
-                *slot = super::cell::Slot { cost: slot.cost, ..former[origin] };
+                *slot = Slot { cost: slot.cost, ..former[origin] };
             }
         }
         cell.slots = slots;
@@ -110,6 +110,5 @@ impl Tile<'_> {
         self.add_multipliers(index, false);
         self.cells[index].beside.into_iter().flatten().chain([index]).for_each(|index| self.link(index));
         self.outdate(index);
-        true
     }
 }

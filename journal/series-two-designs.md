@@ -1,7 +1,7 @@
 # Two designs for a series of dates
 <!-- Labeling a grid: How to solve several years as one model, by multipliers between dates or by palettes of histories -->
 
-**Series are not in the product yet.** This page chooses their solver from a stand-alone prototype, and says how to build it.
+This page chooses the solver for series from a stand-alone prototype, and says how to build it. [Another](the-solver-for-series.md) tells what was built.
 
 **The choice.** Make time a third direction of the sweep, with momentum, one palette for all dates of a cell, and work only where the gap is. That proved 0.1% in 6 to 18 sweeps on every five-class series that we tried, where plain sweeps took 32 to over 240. Palettes of whole histories lost: on three crops of four, 128 planes could not prove 0.1%.
 

@@ -24,6 +24,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `series`, `job`, `visit`, `output` | The [`Series`] as a program, a tile's round, and what a client gets |
+//! | `masks` | Labels that the scores rule out |
 //! | `seam` | What crosses a seam, and its terms of the sums |
 //! | `tile` | Message passing inside a tile, its labels and its bound |
 //! | `model`, `palette` | The integers that the work is done in, and the labels that are told apart |
@@ -54,6 +55,7 @@
 mod job;
 mod lanes;
 mod layout;
+mod masks;
 mod model;
 mod output;
 mod palette;

@@ -215,6 +215,10 @@ impl Model {
         [0, self.change_words, ban][step as usize]
     }
 
+    pub fn forbids_steps(&self) -> bool {
+        self.steps.greatest == FORBIDDEN
+    }
+
     pub fn allows(&self, from: Label, to: Label) -> bool {
         self.steps.penalty(Way::Forward, from, to) != FORBIDDEN
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Lockstep, Patch, Planes, Rect, Shape};
+use seamline_model::planes::{Builder, Scores, Values};
+use seamline_model::{DenseGrid, Grid, InputError, Isa, Label, Lockstep, Patch, Planes, Rect, Shape, Steps};
 use serde_json::Value;
 
 use crate::{Certificate, Changes, LabelConfig, Series, certify};
@@ -230,4 +231,56 @@ fn series_of_patches_converge_with_the_same_bits_on_all_instructions() {
         let expected = records(Isa::best());
         assert!(Isa::available().into_iter().all(|isa| records(isa) == expected));
     }
+}
+
+/// One row of pixels without edges, whose last has these logits. The others like all three labels alike.
+struct Logits([f32; 3]);
+
+impl Grid for Logits {
+    fn name(&self) -> &str {
+        "some logits"
+    }
+
+    fn shape(&self) -> Shape {
+        Shape { height: 1, width: 3, labels: 3 }
+    }
+
+    fn penalty(&self) -> Option<&[u32]> {
+        None
+    }
+
+    fn strength_max(&self) -> u32 {
+        0
+    }
+
+    fn score_shift(&self) -> u32 {
+        9
+    }
+
+    fn can_change(&self) -> bool {
+        false
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        let mut builder = Builder::new(1, 3, 3);
+        builder.add_row(self.0.map(|logit| [0.0, 0.0, logit]).as_flattened(), (1, 3), None);
+        let values = Values::Floats(builder.finish(), Steps::fit(1.0, 0.0, f64::INFINITY));
+        planes.scores = Scores::new(3, 9, values, Isa::best());
+        planes.resize_edges(rect);
+        Ok(())
+    }
+}
+
+#[test]
+fn a_masked_label_is_no_way_round_a_rule() {
+    let run = |lead: f32| {
+        let logits = (0..13).map(|date| if date < 6 { [0.0, -lead, -9999.0] } else { [-lead, 0.0, -9999.0] });
+        let dates = logits.map(|logits| Arc::new(Logits(logits)) as Arc<dyn Grid>).collect();
+        let changes = Changes { cost: 1 << 22, forbidden: (0..9).map(|pair| pair == 1).collect() };
+        let series = Series::new(dates, changes, LabelConfig { max_rounds: 3, ..Default::default() })?;
+        let job = Lockstep::run(&series)?;
+        Ok(Vec::from_iter((0..13).map(|date| series.assemble(job.best_outputs(), date)[2])))
+    };
+    assert_eq!(run(500.0), Ok(vec![1; 13]));
+    assert!(matches!(run(9999.0), Err(InputError::Invalid(why)) if why.contains("row 0, column 2")));
 }

@@ -13,11 +13,11 @@ use seamline_model::algorithm::{RecordOf, Turn};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Label, Planes, Record, Rect, Round, Side, TileId, codec};
 
-use crate::output;
 use crate::palette::Palettes;
 use crate::seam::{self, End, OpenEnd};
 use crate::series::{Border, Note, Series};
 use crate::tile::{Effort, Source, Tile};
+use crate::{masks, output};
 
 /// In round 1, a seam is guessed from a strip that reaches so many pixels into either tile.
 pub(crate) const STRIP_DEPTH: u64 = 16;
@@ -184,9 +184,11 @@ impl Series {
         let beyond = others.map(|(end, trust)| Some((End::decode(&end, &mut tile.palettes)?, trust)));
         tile.join(beyond);
         tile.solve(self.effort_of(turn));
-        let ends =
-            Vec::from_iter(tile.leave_seams().into_iter().map(|(side, end)| (side, end.open(&mut tile.palettes))));
-        let (bound, labels) = (model.unit.sum_of_words(tile.look().bound), tile.labels());
+        let mut labels = tile.labels();
+        masks::avoid(&source, &mut labels)?;
+        let ends = tile.leave_seams(&labels);
+        let ends = Vec::from_iter(ends.into_iter().map(|(side, end)| (side, end.open(&mut tile.palettes))));
+        let bound = model.unit.sum_of_words(tile.look().bound);
         certificates.into_iter().for_each(|certificates| tile.certify(&ends, certificates));
 
         let exact = source.energy(&labels);

@@ -70,10 +70,11 @@ impl Tile<'_> {
 
     /// Takes the multipliers of one seam off its costs again, and gives the edges all that their rows or columns can spare.
     /// The last pass must have ended at that seam.
-    fn give(&mut self, seam: usize) -> End {
+    fn give(&mut self, seam: usize, labels: &[Vec<Label>]) -> End {
         let (model, dates, (side, beyond)) = (self.model, self.dates(), &self.seams[seam]);
         let (mut end, mut sender, mut vector, axis) = (End::default(), Sender::default(), Vec::new(), axis(*side));
-        for (edge, spot) in beyond.pixels.iter().map(|&pixel| self.layout.spot(pixel)).enumerate() {
+        for (edge, &(y, x)) in beyond.pixels.iter().enumerate() {
+            let spot = self.layout.spot((y, x));
             let (cell, lane) = (&mut self.cells[spot.cell], spot.lane);
             end.begin_edge(&cell.palette);
             for stub in (0..dates).map(|date| beyond.end.stub(edge, date)) {
@@ -89,7 +90,7 @@ impl Tile<'_> {
                 );
                 end.push(
                     stub.strength,
-                    self.labels.get(spot, stub.date),
+                    labels[stub.date][y * self.layout.width + x],
                     &mut vector,
                     model.most_charged(stub.date, stub.strength),
                 );
@@ -102,8 +103,9 @@ impl Tile<'_> {
         end
     }
 
-    /// Its own end of each seam. Its costs are then the model's less those, so a [look](Tile::look) gives its term of the bound.
-    pub fn leave_seams(&mut self) -> Vec<(Side, End)> {
+    /// Its own end of each seam, with these labels. Its costs are then the model's less those, so a [look](Tile::look) gives
+    /// its term of the bound.
+    pub fn leave_seams(&mut self, labels: &[Vec<Label>]) -> Vec<(Side, End)> {
         let mut awake = self.rim();
         awake.extend(self.rim().into_iter().flat_map(|index| self.cells[index].beside).flatten());
         awake.sort_unstable();
@@ -114,7 +116,7 @@ impl Tile<'_> {
                 tile.pass(&awake, way, Pace::STILL);
                 for seam in 0..tile.seams.len() {
                     if Way::through(tile.seams[seam].0) == way {
-                        ends.push((tile.seams[seam].0, tile.give(seam)));
+                        ends.push((tile.seams[seam].0, tile.give(seam, labels)));
                     }
                 }
             }

@@ -58,6 +58,12 @@ def test_each_chunk_is_asked_for_once_and_an_absent_one_never(survey, bucket, tm
     }
 
 
+def test_a_dry_run_foretells_a_request_for_each_chunk(bucket):
+    process = run("label", "s3://bucket/a.zarr", *BYTES, "--dry-run", "--json", env=bucket.env)
+    [estimate] = jobs.events_of(process.stdout)
+    assert 0.8 < estimate["input_requests"] / len(bucket.objects) < 1.25 and estimate["core_hours"] > 0
+
+
 @pytest.mark.parametrize("window", [(), ("--window", "1000,1200,100x100")], ids=["whole", "window"])
 @pytest.mark.parametrize("change", ["appears", "goes", "is replaced"])
 def test_a_change_in_a_store_ends_the_job(change, window, bucket):

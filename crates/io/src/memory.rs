@@ -163,6 +163,11 @@ pub fn parsed_bytes(text: &[u8]) -> u64 {
 }
 
 impl Reservation {
+    /// How many it has.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Adds to it, as [`reserve`] would.
     pub fn grow(&mut self, bytes: u64, name: impl Display) -> Result<(), InputError> {
         let total = self.bytes.saturating_add(bytes);

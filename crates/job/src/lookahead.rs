@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use seamline_model::{Program, Round, TileId};
 use seamline_raster::{Intent, usual_delay};
 
-/// A tile is due so many of the store's delays before its turn. That covers opening a file, and a read that is hedged.
-const LEAD_DELAYS: u32 = 10;
+/// A tile is due so many of the store's delays before its turn. That covers opening a file, a read that is hedged, and
+/// the transfer of a long run.
+const LEAD_DELAYS: u32 = 20;
 const LEAD_MIN: Duration = Duration::from_secs(1);
 
 /// So many more tiles are due, and no fewer than so many while the pace is not known.

@@ -40,6 +40,15 @@ pub struct Spec {
     pub contents: Contents,
 }
 
+/// About what one pass over a model's files takes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Traffic {
+    /// As they are stored.
+    pub bytes: u64,
+    /// To stores and web servers.
+    pub requests: u64,
+}
+
 /// Where a job's model is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -92,8 +101,8 @@ impl Source {
     }
 
     /// About how many bytes one pass over the model reads from its files, if the nodes read those. This looks at each.
-    pub fn stored_bytes(&self) -> Option<u64> {
-        self.shared().map(Model::stored_bytes)
+    pub fn traffic(&self) -> Option<Traffic> {
+        self.shared().map(|model| Traffic { bytes: model.stored_bytes(), requests: model.requests() })
     }
 
     pub(crate) fn shared(&self) -> Option<&Model> {

@@ -1,9 +1,10 @@
 //! Solving a few tiles of a job, to learn how much disk and time its own data will take.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
 use seamline_model::{Effort, InputError, Needs, Program, Record, Step, TileId, Turn, inbox};
 use seamline_protocol::{Outline, Sample};
 
@@ -24,8 +25,9 @@ const TILES_PER_RUN_MIN: u64 = 64;
 /// Runs without data cost next to nothing, so this many times as many may be tried.
 const TRIES_PER_RUN: u64 = 16;
 
-/// The input of so many runs is fetched ahead, as it is in a job, whose time has no waiting in it.
+/// The input of so many runs is fetched ahead, and may take so much memory.
 const RUNS_AHEAD: u64 = 4;
+const CACHE_BYTES_MAX: u64 = 256 << 20;
 
 /// A tile that keeps a state after round 1 is a hard one. It is taken to log so many more records like that round's,
 /// and its state to double.
@@ -69,6 +71,8 @@ pub(crate) fn amend(outline: &mut Outline, program: &dyn Program) -> Result<(), 
 /// The means over tiles that are spread evenly through the model, each run for its first two rounds.
 fn take(program: &dyn Program) -> Result<Sample, InputError> {
     let tiles = u64::from(program.tiles());
+    let cache_bytes = program.needs().cache_bytes.min(CACHE_BYTES_MAX).min(seamline_io::memory::allowance() / 4);
+    let _cache = seamline_job::CacheReader::new(cache_bytes);
     let planned = PLANNED_MICROS / RUN / program.needs().tile_micros.max(1);
     let wanted = planned.min(tiles / TILES_PER_RUN_MIN).clamp(RUNS_MIN, RUNS_MAX);
     let run = |number: u64| {
@@ -97,9 +101,9 @@ fn take(program: &dyn Program) -> Result<Sample, InputError> {
 
 /// What a tile takes, and whether it has data.
 fn solve(program: &dyn Program, tile: TileId) -> Result<(Sample, bool), InputError> {
-    let began = Instant::now();
+    let began = processor_time();
     let Step { record, state, .. } = open(program, tile)?;
-    let opening = began.elapsed();
+    let opening = processor_time() - began;
 
     let mut records = BTreeMap::new();
     for neighbour in program.neighbours(tile) {
@@ -107,7 +111,7 @@ fn solve(program: &dyn Program, tile: TileId) -> Result<(Sample, bool), InputErr
     }
     let inbox = inbox(program, tile, |neighbour| &records[&neighbour]);
 
-    let began = Instant::now();
+    let began = processor_time();
     let partial_sums = program.partial_sums(tile, &record, &inbox);
     let turn = Turn {
         tile,
@@ -120,13 +124,18 @@ fn solve(program: &dyn Program, tile: TileId) -> Result<(Sample, bool), InputErr
     };
     let has_data = matches!(program.effort(turn), Effort::Unknown | Effort::Awake { reads: true, .. });
     let solved = program.advance(turn)?.unwrap_or_default();
-    let tile_micros = (opening + began.elapsed()).as_micros() as u64;
+    let tile_micros = (opening + processor_time() - began).as_micros() as u64;
 
     let later_rounds = if solved.state.is_empty() { 0 } else { HARD_ROUNDS };
     // The result is written before the log is dropped.
     let result = solved.record.output.len() as u64;
     let log_bytes = logged_bytes(&record) + (1 + later_rounds) * logged_bytes(&solved.record) + result;
     Ok((Sample { state_bytes: 2 * solved.state.len() as u64, log_bytes, tile_micros }, has_data))
+}
+
+/// That of this thread. A job fetches its input while it solves other tiles, so its time has no waiting in it.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn open(program: &dyn Program, tile: TileId) -> Result<Step, InputError> {

@@ -98,6 +98,7 @@ pub use control::leader::RECORD_PREFIXES;
 pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY, inherited_log_bytes};
 pub use job::attestation::{ArbiterStep, Attestation, Attested, Ruling, STORE_ID};
 pub use job::backup::BACKUPS;
+pub use job::plan::usual_time;
 pub use job::result::{REPORTS_PREFIX, RESCUED_SHARD, shards_with_reports};
 pub use log::audit::{Holding, audit, audit_decisions, audit_mirror, audit_store};
 pub use node::Node;

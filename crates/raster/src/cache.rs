@@ -32,6 +32,8 @@ const BEING_READ_MAX: usize = 4;
 /// Most blocks are wanted again soon or much later, so a few decoded ones do, and a copy is several times smaller.
 const COPY_BYTES_PER_DECODED_BYTE: u64 = 2;
 
+const HELD_SHARE: u64 = 4;
+
 const SMALL_BYTES: u64 = 1 << 10;
 const SMALL_SHARE: u64 = 16;
 
@@ -79,6 +81,12 @@ pub struct Reader(u64);
 
 /// Memory that counts as the cache's while something is being made for it.
 pub(crate) struct Room(u64);
+
+/// The memory of something that an open raster holds on to, such as a part of its list of files.
+pub(crate) enum Held {
+    Reserved { _reservation: memory::Reservation },
+    InCache(u64),
+}
 
 /// Why an entry is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,6 +138,8 @@ struct Cache {
     visits: usize,
     lent: u64,
     in_the_making: u64,
+    /// See [`Held`].
+    held: u64,
     /// What the planner holds.
     fetched: u64,
     /// So much of what is spent has [turned out](regret) to be worth keeping.
@@ -424,6 +434,27 @@ impl Drop for Room {
     }
 }
 
+impl Held {
+    /// A running job's comes out of the cache as far as that can spare it. It would keep other jobs from being opened.
+    pub fn of(reservation: memory::Reservation) -> Held {
+        let (mut cache, bytes) = (cache(), reservation.bytes());
+        if cache.held + bytes > cache.granted / HELD_SHARE {
+            return Held::Reserved { _reservation: reservation };
+        }
+        cache.held += bytes;
+        Held::InCache(bytes)
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if let Held::InCache(bytes) = *self {
+            let mut cache = cache();
+            cache.held = cache.held.saturating_sub(bytes);
+        }
+    }
+}
+
 impl Cache {
     const fn new() -> Cache {
         Cache {
@@ -435,6 +466,7 @@ impl Cache {
             visits: 0,
             lent: 0,
             in_the_making: 0,
+            held: 0,
             fetched: 0,
             regretted: 0,
         }
@@ -487,7 +519,7 @@ impl Cache {
         loop {
             let all @ [spent, shortcuts, later, copies, waiting, small, _] =
                 self.queues.each_ref().map(|queue| queue.bytes);
-            let is_full = all.iter().sum::<u64>() + self.in_the_making + self.fetched + wanted > limit;
+            let is_full = all.iter().sum::<u64>() + self.in_the_making + self.held + self.fetched + wanted > limit;
             let with_room = self.regretted + SPENT_BYTES_MAX * self.visits.max(1) as u64;
             let class = if spent > if is_full { self.regretted.min(waiting) } else { with_room } {
                 Class::Spent

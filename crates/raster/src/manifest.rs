@@ -22,6 +22,7 @@ use seamline_store::Place;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::Held;
 use crate::{rects, side_by_side};
 
 /// No model's pixel depends on one that is further away than this.
@@ -94,7 +95,7 @@ type Describe = fn(&Place, Option<Rect>) -> Result<Option<Manifest>, InputError>
 /// See [`recent`].
 pub(crate) type Recent<K, V> = Mutex<VecDeque<(K, V)>>;
 
-type Slot<T> = Arc<Mutex<Option<(Arc<T>, Reservation)>>>;
+type Slot<T> = Arc<Mutex<Option<(Arc<T>, Held)>>>;
 
 /// The pixels that must be pinned for a window to be solved, unless that is all of them.
 pub(crate) fn region_for(window: Option<Rect>, extent: Rect) -> Option<Rect> {
@@ -190,6 +191,7 @@ impl<T: DeserializeOwned> Parts<T> {
         if part.is_err() && made().is_none() {
             return Ok(None);
         }
+        let is_blob = part.is_ok_and(|part| matches!(part.content, Content::Blob(_)));
         let slot = recent(&self.kept, at, PARTS_KEPT);
         let mut slot = slot.lock().unwrap();
         if slot.is_none() {
@@ -205,7 +207,8 @@ impl<T: DeserializeOwned> Parts<T> {
             if !check(&mut part) {
                 return Err(damaged(&self.place));
             }
-            *slot = Some((Arc::new(part), reservation));
+            let held = if is_blob { Held::of(reservation) } else { Held::Reserved { _reservation: reservation } };
+            *slot = Some((Arc::new(part), held));
         }
         Ok(slot.as_ref().map(|(part, _)| part.clone()))
     }

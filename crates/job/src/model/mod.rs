@@ -324,6 +324,15 @@ impl Model {
         }
     }
 
+    /// About how many requests that takes, if they are in a store.
+    pub fn requests(&self) -> u64 {
+        match self {
+            Model::Map(map) => map.requests(),
+            Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| raster.requests()),
+            _ => 0,
+        }
+    }
+
     /// The blobs that nodes need in order to read its files, if this process has described it.
     pub fn manifest_blobs(&self) -> Vec<bytes::Bytes> {
         self.about().inputs.manifests().iter().flat_map(seamline_raster::Manifest::made_blobs).collect()

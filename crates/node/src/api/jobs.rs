@@ -327,16 +327,28 @@ pub struct EstimateView {
     pub disk_worst_bytes: u64,
     /// About how many bytes one pass over the input reads, unless the input is uploaded.
     pub input_bytes: Option<u64>,
+    /// About how many requests to stores that takes.
+    #[serde(default)]
+    pub input_requests: Option<u64>,
     /// How many nodes like the smallest of these it would take, if any number would do.
     pub fewest_nodes: Option<u32>,
     /// A guess at an ordinary job's time.
     pub seconds: f64,
+    /// The same for the processor time of all nodes together.
+    #[serde(default)]
+    pub core_hours: f64,
     /// Why a submission would be refused, if it would.
     pub refusal: Option<String>,
 }
 
 impl EstimateView {
-    pub(crate) fn new(tiles: u32, input_bytes: Option<u64>, estimate: Estimate, remedies: &Remedies) -> EstimateView {
+    pub(crate) fn new(
+        tiles: u32,
+        traffic: Option<seamline_job::Traffic>,
+        core_time: std::time::Duration,
+        estimate: Estimate,
+        remedies: &Remedies,
+    ) -> EstimateView {
         EstimateView {
             event: "estimate".into(),
             tiles,
@@ -346,9 +358,11 @@ impl EstimateView {
             disk_needed_bytes: estimate.disk_needed,
             disk_available_bytes: estimate.disk_available,
             disk_worst_bytes: estimate.disk_worst,
-            input_bytes,
+            input_bytes: traffic.map(|traffic| traffic.bytes),
+            input_requests: traffic.map(|traffic| traffic.requests),
             fewest_nodes: estimate.fewest_nodes,
             seconds: estimate.time.as_secs_f64(),
+            core_hours: core_time.as_secs_f64() / 3600.0,
             refusal: estimate.refusal.map(|shortage| remedies.explain(&shortage)),
         }
     }

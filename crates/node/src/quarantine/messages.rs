@@ -75,7 +75,7 @@ pub(super) enum Request {
         labels: Bytes,
     },
     Backdrop([u64; 2], u32),
-    StoredBytes,
+    Traffic,
     SurveyFiles {
         reader: Option<Reader>,
         reads_manifests: bool,
@@ -103,7 +103,7 @@ pub(super) enum Answer {
     ReadingBytes(u64),
     Confidence(Vec<f32>),
     Picture(Bytes),
-    StoredBytes(Option<u64>),
+    Traffic(Option<seamline_job::Traffic>),
     Authors(seamline_job::Authors),
     Output(Json<Result<serde_json::Value, Fault>>),
 }

@@ -89,13 +89,13 @@ impl Subject {
         }
     }
 
-    /// See [`Source::stored_bytes`](seamline_job::Source::stored_bytes).
-    pub fn stored_bytes(&self) -> Result<Option<u64>, InputError> {
+    /// See [`Source::traffic`](seamline_job::Source::traffic).
+    pub fn traffic(&self) -> Result<Option<seamline_job::Traffic>, InputError> {
         if !child::is_allowed() {
-            return Ok(Spec::load(&self.spec, &*self.blobs)?.source.stored_bytes());
+            return Ok(Spec::load(&self.spec, &*self.blobs)?.source.traffic());
         }
-        match self.call(|| Request::StoredBytes).map_err(|setback| setback.of("looking at the input"))? {
-            Answer::StoredBytes(bytes) => Ok(bytes),
+        match self.call(|| Request::Traffic).map_err(|setback| setback.of("looking at the input"))? {
+            Answer::Traffic(traffic) => Ok(traffic),
             _ => unreachable!("each request has one kind of answer"),
         }
     }

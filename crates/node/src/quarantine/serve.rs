@@ -139,7 +139,7 @@ impl Input {
                 Answer::Output(Json(call.carry_out(self.parent.write_output, notes, self.parent.clone())))
             }
             Request::Piece(step) => Answer::Output(Json(self.store(step))),
-            Request::StoredBytes => Answer::StoredBytes(self.spec()?.source.stored_bytes()),
+            Request::Traffic => Answer::Traffic(self.spec()?.source.traffic()),
             Request::SurveyFiles { reader, reads_manifests } => {
                 Answer::Authors(survey_files(&self.spec, reader, self.parent.clone(), reads_manifests)?)
             }

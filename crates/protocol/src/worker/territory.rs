@@ -23,7 +23,7 @@ pub const READ_AHEAD: Duration = Duration::from_millis(800);
 const READ_AHEAD_TILES: usize = 64;
 
 /// A program that caches its input is told of so many more tiles, in so many shards, to plan long requests with.
-const PLANNED_TILES: usize = 2048;
+const PLANNED_TILES: usize = 4096;
 const PLANNED_SHARDS: usize = 512;
 /// It is told of no more than so many of those at a time, since that holds up a task.
 const PLANNED_AT_ONCE: usize = 512;
@@ -114,7 +114,7 @@ impl Run {
         let rounds = [round, round.saturating_add(1)];
         let stretches = rounds.iter().flat_map(|&round| self.territory(round, taker).map(move |it| (round, it)));
         let tiles = stretches.flat_map(|(round, it)| it.queue.among(it.tiles).map(move |tile| (round, it.shard, tile)));
-        let mut tiles = tiles.take(16 * READ_AHEAD_TILES * threads + 2 * PLANNED_TILES);
+        let mut tiles = tiles.take(16 * READ_AHEAD_TILES * threads + PLANNED_TILES);
         let is_new = |tile: &Queued| tile.due.reads && tile.announced_to != Some(name);
         let mut soon = BTreeSet::new();
         while count < READ_AHEAD_TILES * threads
@@ -128,14 +128,12 @@ impl Run {
         }
         let planned = if self.header.plan.outline.needs.cache_bytes > 0 { PLANNED_TILES } else { 0 };
         let (mut shards, mut last) = (0, None);
-        // On a cluster, the upper half of what is left may yet go to another node.
-        let part = if self.header.plan.alone { 1 } else { 2 };
-        let later = Vec::from_iter(tiles.take(part * planned).take_while(|&(_, shard, _)| {
+        let later = tiles.take(planned).take_while(|&(_, shard, _)| {
             shards += usize::from(last.replace(shard) != Some(shard));
             shards <= PLANNED_SHARDS
-        }));
-        let later = later[..later.len() / part].iter().filter(|(.., tile)| is_new(tile)).take(PLANNED_AT_ONCE);
-        new.extend(later.map(|&(round, shard, tile)| (round, shard, tile.due.index)));
+        });
+        let later = later.filter(|(.., tile)| is_new(tile)).take(PLANNED_AT_ONCE);
+        new.extend(later.map(|(round, shard, tile)| (round, shard, tile.due.index)));
         for shard in soon {
             self.queue_mut(shard).into_iter().for_each(|queue| queue.is_begun = true);
         }

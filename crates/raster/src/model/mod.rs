@@ -247,7 +247,7 @@ impl Scored {
         let is_kept_decoded = self.raster.block_pixels == 0 || self.raster.is_warped();
         let decoded = if is_kept_decoded { self.raster.cache_bytes() } else { 0 };
         let own = self.cells_bytes(self.raster.waiting_pixels()).max(planes).max(decoded);
-        own.saturating_add(self.guide.as_ref().map_or(0, guide))
+        own.saturating_add(self.guide.as_ref().map_or(0, guide)) + self.raster.runs_bytes()
     }
 
     /// The most memory that the cells of so many pixels take.

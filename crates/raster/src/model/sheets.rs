@@ -1,11 +1,12 @@
 //! From a block of a raster to the [sheets](Sheet) of its cells, which hold its values by label, without any loss.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_model::planes::{AREA, Builder, ByteLogits, NO_PIXELS, Plane, SIDE, Sheet, Value, Values};
 use seamline_model::planes::{blocks_of, holes_of, raise, square, transpose};
 use seamline_model::simd::Simd;
-use seamline_model::{Image, InputError, Label, Pixels, Rect, Remainders, Steps, vectorised};
+use seamline_model::{Image, InputError, LABELS_MAX, Label, Pixels, Rect, Remainders, Steps, vectorised};
 
 use super::quantise::Quantiser;
 use super::{ScoreKind, holes};
@@ -55,6 +56,9 @@ struct Row {
     owners: Vec<(u16, Label)>,
 }
 
+/// With so many probabilities of 16 bits, most are their pixel's least.
+const SPARSE_LABELS: Range<usize> = 32..LABELS_MAX;
+
 const SLAB_PLANES: usize = 128;
 
 impl Converter {
@@ -99,6 +103,7 @@ impl Converter {
                     let sheet = self.sheet(place, valid, |part, planes| self.read_bytes(part, &mut bytes, planes))?;
                     Values::Bytes(sheet, logits.clone(), *steps)
                 }
+                Form::Floats(steps) if self.has_rest() => Values::Floats(self.sheet_with_rest(place, valid)?, *steps),
                 Form::Floats(steps) => {
                     Values::Floats(self.sheet(place, valid, |part, planes| self.read_logits(part, planes))?, *steps)
                 }
@@ -139,7 +144,7 @@ impl Converter {
         let (bytes, labels) = (&mut bytes, self.labels);
         vectorised!(self.quantiser.isa, _S => Some(match &self.form {
             Form::Bytes(logits, steps) => Values::Bytes(Sheet::decode(bytes, height, width, labels)?, logits.clone(), *steps),
-            Form::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels)?, *steps),
+            Form::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels + 1)?, *steps),
             Form::Words => Values::Words(Sheet::decode(bytes, height, width, labels)?, Remainders::default()),
         }))
     }
@@ -229,6 +234,56 @@ impl Converter {
         Ok(builder.finish())
     }
 
+    fn has_rest(&self) -> bool {
+        let header = self.raster.header();
+        self.quantiser.kind == ScoreKind::Probabilities && !header.is_wide && SPARSE_LABELS.contains(&self.labels)
+    }
+
+    /// A cell of floats in which each pixel's least probability is its [rest](Values::Floats).
+    fn sheet_with_rest(&self, place: Rect, valid: (&mut [bool], Rect)) -> Result<Sheet<f32>, InputError> {
+        let (squares, quantiser) = (place.height.div_ceil(SIDE) * place.width.div_ceil(SIDE), &self.quantiser);
+        let (mut room, mut planes) = (Room::make(0), 0);
+        let (mut builder, mut pixels) = (Builder::new(place.height, place.width, squares * SIDE), Pixels::default());
+        for part in self.stripes::<f32>(place) {
+            let labels = self.raster.read_with_least(part, &mut pixels)?;
+            self.check_probabilities(&pixels, part)?;
+            rects::copy((&pixels.valid, part), (&mut *valid.0, valid.1), 1);
+            let (bands, least) = pixels.values.split_at(labels.len() * part.area());
+            vectorised!(quantiser.isa, _S => for left in (0..part.width).step_by(SIDE) {
+                let size = (part.height, SIDE.min(part.width - left));
+                let mut least = square(&least[left..], part.width, size);
+                for (&label, band) in labels.iter().zip(bands.chunks_exact(part.area())) {
+                    let mut plane = square(&band[left..], part.width, size);
+                    if plane.iter().zip(&least).fold(false, |any, (own, least)| any | (own > least)) {
+                        for (own, &least) in plane.iter_mut().zip(&least) {
+                            *own = if *own > least { quantiser.log_of(*own) } else { f32::ABSENT };
+                        }
+                        builder.add(label as Label, &plane);
+                        planes += 1;
+                    }
+                }
+                least.iter_mut().for_each(|least| *least = quantiser.log_of(*least));
+                builder.add(self.labels as Label, &least);
+                builder.end_block(&holes_of(&pixels.valid[left..], part.width, size));
+            });
+            // The builder's memory doubles as it grows.
+            room.grow_to((2 * planes * size_of::<Plane<f32>>()).next_multiple_of(1 << 20) as u64);
+        }
+        Ok(builder.finish())
+    }
+
+    /// The values come band by band.
+    fn check_probabilities(&self, Pixels { values, valid }: &Pixels, part: Rect) -> Result<(), InputError> {
+        let quantiser = &self.quantiser;
+        let is_wrong = |&at: &usize| valid[at % part.area()] && !quantiser.allows(values[at]);
+        if !vectorised!(quantiser.isa, _S => values.iter().fold(true, |all, &value| all & quantiser.allows(value)))
+            && let Some(at) = (0..values.len()).filter(is_wrong).min_by_key(|at| at % part.area())
+        {
+            return Err(self.refusal(values[at], part, at % part.area()));
+        }
+        Ok(())
+    }
+
     fn read_bytes(&self, part: Rect, bytes: &mut Bytes, planes: &mut Vec<u8>) -> Result<Vec<bool>, InputError> {
         self.raster.read_bytes(part, bytes)?;
         self.by_label(&bytes.values, planes);
@@ -238,21 +293,15 @@ impl Converter {
     fn read_logits(&self, part: Rect, planes: &mut Vec<f32>) -> Result<Vec<bool>, InputError> {
         let (mut pixels, quantiser) = (Pixels { values: std::mem::take(planes), valid: Vec::new() }, &self.quantiser);
         self.raster.read_bands(part, &mut pixels)?;
-        *planes = pixels.values;
         if self.raster.bands() == 1 {
-            planes.extend_from_within(..);
-            planes[..part.area()].iter_mut().for_each(|value| *value = self.first_of_two(*value));
+            pixels.values.extend_from_within(..);
+            pixels.values[..part.area()].iter_mut().for_each(|value| *value = self.first_of_two(*value));
         }
-        if quantiser.kind == ScoreKind::Logits {
-            return Ok(pixels.valid);
+        if quantiser.kind == ScoreKind::Probabilities {
+            self.check_probabilities(&pixels, part)?;
+            vectorised!(quantiser.isa, _S => pixels.values.iter_mut().for_each(|it| *it = quantiser.log_of(*it)));
         }
-        let is_wrong = |&at: &usize| pixels.valid[at % part.area()] && !quantiser.allows(planes[at]);
-        if !vectorised!(quantiser.isa, _S => planes.iter().fold(true, |all, &value| all & quantiser.allows(value)))
-            && let Some(at) = (0..planes.len()).filter(is_wrong).min_by_key(|at| at % part.area())
-        {
-            return Err(self.refusal(planes[at], part, at % part.area()));
-        }
-        vectorised!(quantiser.isa, _S => planes.iter_mut().for_each(|value| *value = quantiser.log_of(*value)));
+        *planes = pixels.values;
         Ok(pixels.valid)
     }
 

@@ -26,23 +26,24 @@ pub(crate) enum WithData {
 pub(super) struct BandSink<'a> {
     /// The ways in which a value says that its pixel has no data. Each layer of a raster adds its own.
     rules: Vec<Nodata>,
-    wants_bytes: bool,
+    /// The types that it takes, unless it takes any.
+    wanted: &'a [Element],
     /// The type of the values, and the nodata value in full precision.
     stored_as: (Element, Option<f64>),
     /// Whether it takes each of the bands that are still to come. It takes any beyond these.
     is_taken: std::vec::IntoIter<bool>,
     /// Which pixels have data, if no value says so.
-    mask: Option<Vec<bool>>,
+    pub mask: Option<Vec<bool>>,
     take: &'a mut Take<'a>,
 }
 
 type Take<'a> = dyn FnMut(Band<'_>, (Element, Option<f64>), &[Nodata]) + 'a;
 
 impl<'a> BandSink<'a> {
-    fn new(wants_bytes: bool, take: &'a mut Take<'a>) -> BandSink<'a> {
+    pub fn new(wanted: &'a [Element], take: &'a mut Take<'a>) -> BandSink<'a> {
         BandSink {
             rules: Vec::new(),
-            wants_bytes,
+            wanted,
             stored_as: (Element::U8, None),
             is_taken: Default::default(),
             mask: None,
@@ -71,7 +72,7 @@ impl<'a> BandSink<'a> {
     }
 
     pub fn wants(&self, element: Element) -> bool {
-        element == Element::U8 || !self.wants_bytes
+        self.wanted.is_empty() || self.wanted.contains(&element)
     }
 
     pub fn take(&mut self, band: Band<'_>) {
@@ -95,7 +96,7 @@ impl Opened {
             }
             take(band);
         };
-        let mut sink = BandSink::new(true, &mut both);
+        let mut sink = BandSink::new(&[Element::U8], &mut both);
         let is_read = self.source.values.each_band(rect, &mut sink)?;
         if let Some(valid) = sink.mask {
             return Ok(Some(WithData::These(valid)));
@@ -125,7 +126,7 @@ impl Opened {
                 },
             );
         };
-        let mut sink = BandSink::new(false, &mut convert);
+        let mut sink = BandSink::new(&[], &mut convert);
         if self.source.values.each_band(rect, &mut sink)? {
             pixels.valid = sink.mask.unwrap_or_else(|| tally.expect("a raster has a band").into_valid());
             return self.check_precision(rect, pixels, [1, rect.area()]);

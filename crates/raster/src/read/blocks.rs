@@ -14,7 +14,7 @@ use super::planner::{self, Stored};
 pub(super) use super::planner::{Chunk, Packed};
 use super::scratch::{BlockStore, ScratchBlock, Writer};
 use super::unread::{Read, Unread};
-use super::{Band, guarded};
+use super::{Band, Fetching, guarded};
 use crate::cache::{self, Class, Room, Value};
 use crate::interleave::interleave;
 use crate::rects;
@@ -127,6 +127,16 @@ pub(super) trait Decoder: Send + Sync + 'static {
 
     /// See [`Values::leave_unread`](super::Values::leave_unread).
     fn leave_unread(&mut self, _is_wanted: &[bool]) {}
+
+    /// How it would be fetched from a store, unless that is in one piece.
+    fn fetching(&self) -> Option<Fetching> {
+        None
+    }
+
+    /// Whether it may have to fetch an index to say which blocks are [left out](Decoder::left_out).
+    fn has_far_index(&self) -> bool {
+        false
+    }
 
     /// Where the block lies whose pixels are `rect`. It may have to wait for an index.
     fn locate(&self, rect: Rect) -> Result<Vec<Chunk>, InputError>;
@@ -411,7 +421,9 @@ impl<D: Decoder> Blocks<D> {
     pub fn each_band(&self, rect: Rect, take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
         let layout @ Layout { bands, element, .. } = self.decoder.layout();
         let (blocks, size) = (Vec::from_iter(layout.blocks(rect)), element.size());
-        if let Some(value) = self.decoder.left_out(rect)? {
+        if !self.decoder.has_far_index()
+            && let Some(value) = self.decoder.left_out(rect)?
+        {
             let row = value.repeat(rect.width);
             (0..bands).for_each(|_| take(Band { values: &row, stride: 0 }));
             return Ok(());
@@ -456,12 +468,17 @@ impl<D: Decoder> Blocks<D> {
 
     /// As [`Blocks::each_band`], for such a raster.
     pub fn each_band_turned(&self, rect: Rect, take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
-        let (bands, pixels) = (self.decoder.layout().bands, rect.area());
-        let (mut by_pixel, mut by_band) = (vec![0u16; pixels * bands], vec![0u16; pixels * bands]);
-        self.read_stored(rect, bytemuck::cast_slice_mut(&mut by_pixel))?;
-        vectorised!(crate::isa(), S => transpose::<S, u16>((&by_pixel, bands), (&mut by_band, pixels), pixels, bands));
+        thread_local!(static SPARE: Cell<Vec<u16>> = Cell::default());
+        let (bands, pixels, mut both) = (self.decoder.layout().bands, rect.area(), SPARE.take());
+        both.resize(2 * pixels * bands, 0);
+        let (by_pixel, by_band) = both.split_at_mut(pixels * bands);
+        self.read_stored(rect, bytemuck::cast_slice_mut(by_pixel))?;
+        vectorised!(crate::isa(), S => transpose::<S, u16>((by_pixel, bands), (by_band, pixels), pixels, bands));
         let stride = rect.width * size_of::<u16>();
         by_band.chunks_exact(pixels).for_each(|band| take(Band { values: bytemuck::cast_slice(band), stride }));
+        if both.len() <= 2 * STRIPE_BYTES {
+            SPARE.set(both);
+        }
         Ok(())
     }
 

@@ -32,6 +32,10 @@ const LATE_MIN: Duration = Duration::from_millis(300);
 const ANSWERS_FOR_A_HEDGE: u32 = 20;
 const HEDGES_SAVED_MAX: u32 = 32;
 
+/// While it has had fewer answers than this, a process may hedge so many reads on credit. Nothing else is under way then.
+const FIRST_ANSWERS: u32 = 100;
+const HEDGES_ON_CREDIT: u32 = 3;
+
 static SITES: PerProcess<BTreeMap<String, Arc<Site>>> = PerProcess::new(BTreeMap::new);
 
 /// Each has its own limits, so that one which hangs holds up no other.
@@ -48,6 +52,9 @@ struct Answers {
     last: Option<Instant>,
     /// Those that no hedge has been paid with.
     unspent: u32,
+    /// Those that the hedges on credit have yet to be paid with.
+    owed: u32,
+    count: u32,
 }
 
 /// How long the slowest store that this process has lately read from takes to begin an answer.
@@ -108,7 +115,11 @@ impl Answers {
         }
         self.delays.push_back(delay);
         self.last = Some(Instant::now());
-        self.unspent = (self.unspent + 1).min(HEDGES_SAVED_MAX * ANSWERS_FOR_A_HEDGE);
+        self.count = self.count.saturating_add(1);
+        match self.owed {
+            0 => self.unspent = (self.unspent + 1).min(HEDGES_SAVED_MAX * ANSWERS_FOR_A_HEDGE),
+            _ => self.owed -= 1,
+        }
     }
 
     fn usual_delay(&self) -> Option<Duration> {
@@ -118,7 +129,13 @@ impl Answers {
     }
 
     fn pay_for_a_hedge(&mut self) -> bool {
-        self.unspent.checked_sub(ANSWERS_FOR_A_HEDGE).map(|left| self.unspent = left).is_some()
+        let lacking = ANSWERS_FOR_A_HEDGE.saturating_sub(self.unspent);
+        let credit = if (1..FIRST_ANSWERS).contains(&self.count) { HEDGES_ON_CREDIT * ANSWERS_FOR_A_HEDGE } else { 0 };
+        let is_paid = lacking == 0 || self.owed + lacking <= credit;
+        if is_paid {
+            (self.unspent, self.owed) = (self.unspent.saturating_sub(ANSWERS_FOR_A_HEDGE), self.owed + lacking);
+        }
+        is_paid
     }
 }
 
@@ -146,6 +163,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_rare_slow_read_is_overtaken_and_a_slow_store_is_not_flooded() {
         assert_eq!(read_with(|number| if number % 100 == 50 { 2000 } else { 100 }).await, (1010, 400));
+        assert_eq!(read_with(|number| if number == 1 { 2000 } else { 100 }).await, (1001, 400));
         assert_eq!(read_with(|_| 2000).await, (1000, 2000));
         assert!(read_with(|number| if number % 3 == 0 { 2000 } else { 100 }).await.0 <= 1050);
     }

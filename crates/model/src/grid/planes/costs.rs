@@ -48,7 +48,8 @@ enum Stacked<'a> {
         tops: OnceCell<Box<Tops>>,
         held: Option<Box<Plane<u8>>>,
     },
-    Floats(Stack<'a, f32>),
+    /// With the rest.
+    Floats(Stack<'a, f32>, Option<&'a Plane<f32>>),
     Words {
         stack: Stack<'a, i16>,
         remainders: Remainders,
@@ -122,7 +123,10 @@ impl<'a> Costs<'a> {
                 let held = vectorised!(self.isa, _S => least_allowed(stack.held));
                 Stacked::Bytes { stack, logits, tops: OnceCell::new(), held }
             }
-            Values::Floats(sheet, _) => Stacked::Floats(sheet.stack(row, column)),
+            Values::Floats(sheet, _) => {
+                let (stack, rest) = sheet.stack(row, column).split_rest(self.scores.labels);
+                Stacked::Floats(stack, rest)
+            }
             Values::Words(sheet, remainders) => {
                 Stacked::Words { stack: sheet.stack(row, column), remainders: *remainders }
             }
@@ -136,7 +140,7 @@ impl Block<'_> {
     pub fn labels(&self) -> &[Label] {
         match &self.values {
             Stacked::Bytes { stack, .. } => stack.labels,
-            Stacked::Floats(stack) => stack.labels,
+            Stacked::Floats(stack, _) => stack.labels,
             Stacked::Words { stack, .. } => stack.labels,
             Stacked::Summed { logits, labels } => labels.get_or_init(|| {
                 (0..=Label::MAX).zip(logits.in_play()).filter_map(|(label, is_in)| is_in.then_some(label)).collect()
@@ -151,10 +155,14 @@ impl Block<'_> {
             Stacked::Bytes { stack, .. } => {
                 self.mark_reaching(stack, translated::<S>(&limit.of_bytes, stack.top()), u8::MAX, is_contender);
             }
-            Stacked::Floats(stack) => {
+            Stacked::Floats(stack, rest) => {
                 let (span, mut bars) = (limit.span as f32, *stack.top());
                 bars.iter_mut().for_each(|bar| *bar = *bar - span - (bar.abs() + span) * 4.0 * f32::EPSILON);
-                self.mark_reaching(stack, bars, f32::MAX, is_contender);
+                let is_near = |(&rest, &bar): (&f32, &f32)| (rest > f32::ABSENT) & (rest >= bar);
+                match rest.is_some_and(|rest| rest.iter().zip(&bars).fold(false, |any, pair| any | is_near(pair))) {
+                    true => is_contender.fill(true),
+                    false => self.mark_reaching(stack, bars, f32::MAX, is_contender),
+                }
             }
             Stacked::Words { stack, remainders } => {
                 let steps = limit.span.min(curve::KNEE_STEPS.into());
@@ -224,7 +232,7 @@ impl Block<'_> {
     pub fn write_best(&self, out: &mut [Label], stride: usize) {
         vectorised!(self.costs.isa, S => in_rows(out, stride, #[inline(always)] |best| match &self.values {
             Stacked::Bytes { stack, .. } => best_labels(stack, best),
-            Stacked::Floats(stack) => best_labels(stack, best),
+            Stacked::Floats(stack, _) => best_labels(stack, best),
             Stacked::Words { stack, .. } => best_labels(stack, best),
             Stacked::Summed { logits, .. } => {
                 let (mut may_win, mut room, mut own) = ([false; LABELS_MAX], [0.0; AREA], [0.0; AREA]);
@@ -257,7 +265,14 @@ impl Block<'_> {
                 let tops = tops.get_or_init(|| vectorised!(isa, S => table.tops::<S>(stack.top(), held.as_deref())));
                 vectorised!(isa, S => table.of_plane::<S>(tops, self.chosen(stack, choice, &mut None), out, stride));
             }
-            Stacked::Floats(stack) => vectorised!(isa, _S => in_rows(out, stride, #[inline(always)] |costs| {
+            Stacked::Floats(stack, Some(rest)) => {
+                vectorised!(isa, _S => in_rows(out, stride, #[inline(always)] |costs| {
+                    let mut own = **rest;
+                    raise(&mut own, self.chosen(stack, choice, &mut None));
+                    of_floats(stack.top(), &own, bits, costs);
+                }))
+            }
+            Stacked::Floats(stack, None) => vectorised!(isa, _S => in_rows(out, stride, #[inline(always)] |costs| {
                 of_floats(stack.top(), self.chosen(stack, choice, &mut None), bits, costs);
             })),
             Stacked::Words { stack, remainders } => {

@@ -19,7 +19,8 @@ pub(super) struct Logits<'a> {
 enum Source<'a> {
     /// With the least byte that each pixel allows, unless that is 0 for all.
     Bytes(Stack<'a, u8>, &'a ByteLogits, Option<Box<Plane<u8>>>),
-    Floats(Stack<'a, f32>),
+    /// With the rest.
+    Floats(Stack<'a, f32>, Option<&'a Plane<f32>>),
 }
 
 struct Added<'a> {
@@ -50,7 +51,7 @@ impl Source<'_> {
     fn labels(&self) -> &[Label] {
         match self {
             Source::Bytes(stack, ..) => stack.labels,
-            Source::Floats(stack) => stack.labels,
+            Source::Floats(stack, _) => stack.labels,
         }
     }
 
@@ -68,13 +69,16 @@ impl Source<'_> {
                 }
                 table.of_plane::<S>(&most, least.as_deref(), into);
             }
-            (Source::Floats(stack), &[only]) => *into = *stack.plane(only.into()),
-            (Source::Floats(stack), _) => {
+            (Source::Floats(stack, _), &[only]) => *into = *stack.plane(only.into()),
+            (Source::Floats(stack, _), _) => {
                 *into = [f32::ABSENT; AREA];
                 for &slot in slots {
                     raise(into, stack.plane(slot.into()));
                 }
             }
+        }
+        if let Source::Floats(_, Some(rest)) = self {
+            raise(into, rest);
         }
     }
 
@@ -86,8 +90,8 @@ impl Source<'_> {
                 table.logits()[usize::from(stack.plane(slot).iter().fold(0, |most, &byte| byte.max(most)))]
             }
             (Source::Bytes(_, table, _), None) => table.logits()[0],
-            (Source::Floats(_), Some(_)) => f32::MAX,
-            (Source::Floats(_), None) => f32::ABSENT,
+            (Source::Floats(..), Some(_)) => f32::MAX,
+            (Source::Floats(_, rest), None) => rest.iter().flat_map(|rest| **rest).fold(f32::ABSENT, f32::max),
         }
     }
 }
@@ -125,7 +129,10 @@ impl<'a> Logits<'a> {
                 let held = std::array::from_fn(|y| stack.held[y] | if scores.has_terms() { !inside[y] } else { 0 });
                 Source::Bytes(stack, table, least_allowed(&held))
             }
-            Values::Floats(sheet, _) => Source::Floats(sheet.stack(row, column)),
+            Values::Floats(sheet, _) => {
+                let (stack, rest) = sheet.stack(row, column).split_rest(scores.labels);
+                Source::Floats(stack, rest)
+            }
             Values::Words(..) => return None,
         };
         let added = scores.terms.as_ref().map(|terms| Added {
@@ -140,7 +147,7 @@ impl<'a> Logits<'a> {
     pub fn holes(&self) -> &'a Mask {
         match &self.source {
             Source::Bytes(stack, ..) => stack.holes,
-            Source::Floats(stack) => stack.holes,
+            Source::Floats(stack, _) => stack.holes,
         }
     }
 
@@ -161,7 +168,7 @@ impl<'a> Logits<'a> {
     pub fn source_top<S: Simd>(&self, into: &mut Plane<f32>) {
         match &self.source {
             Source::Bytes(stack, table, _) => table.of_plane::<S>(stack.top(), None, into),
-            Source::Floats(stack) => *into = *stack.top(),
+            Source::Floats(stack, _) => *into = *stack.top(),
         }
     }
 
@@ -177,7 +184,7 @@ impl<'a> Logits<'a> {
                 self.best_but::<S>(&[false; LABELS_MAX], &mut top);
                 top
             }),
-            (None, Source::Floats(stack)) => stack.top(),
+            (None, Source::Floats(stack, _)) => stack.top(),
             (None, Source::Bytes(..)) => {
                 self.source_top::<S>(room);
                 room
@@ -294,7 +301,7 @@ impl<'a> Logits<'a> {
         match &self.source {
             _ if self.added.is_some() => false,
             Source::Bytes(stack, ..) => are_top(stack, &chosen(stack, self.place, labels, stride)),
-            Source::Floats(stack) => are_top(stack, &chosen(stack, self.place, labels, stride)),
+            Source::Floats(stack, _) => are_top(stack, &chosen(stack, self.place, labels, stride)),
         }
     }
 
@@ -306,7 +313,12 @@ impl<'a> Logits<'a> {
             Source::Bytes(stack, table, least) => {
                 table.of_plane::<S>(&chosen(stack, place, labels, stride), least.as_deref(), into);
             }
-            Source::Floats(stack) => *into = chosen(stack, place, labels, stride),
+            Source::Floats(stack, rest) => {
+                *into = chosen(stack, place, labels, stride);
+                if let Some(rest) = rest {
+                    raise(into, rest);
+                }
+            }
         }
         let Some(added) = &self.added else { return };
         for (y, logits) in into.chunks_mut(SIDE).take(place.height).enumerate() {
@@ -325,7 +337,7 @@ impl<'a> Logits<'a> {
                 byte if least.as_ref().is_some_and(|least| byte < least[pixel]) => f32::ABSENT,
                 byte => table.logits()[usize::from(byte)],
             },
-            Source::Floats(stack) => stack.value(pixel, label),
+            Source::Floats(stack, rest) => stack.value(pixel, label).max(rest.map_or(f32::ABSENT, |rest| rest[pixel])),
         };
         let Some(added) = &self.added else { return logit };
         let paid =
@@ -341,7 +353,7 @@ impl<'a> Logits<'a> {
                 None => crate::vectorised!(isa, S => self.top::<S>(&mut [0.0; AREA])[pixel]),
             },
             (None, Source::Bytes(stack, table, _)) => table.logits()[usize::from(stack.top()[pixel])],
-            (None, Source::Floats(stack)) => stack.top()[pixel],
+            (None, Source::Floats(stack, _)) => stack.top()[pixel],
         }
     }
 }

@@ -115,7 +115,8 @@ pub struct Scores {
 pub enum Values {
     /// Bytes that stand for logits.
     Bytes(Sheet<u8>, Arc<ByteLogits>, Steps),
-    /// Logits, all finite.
+    /// Logits, all finite. The label after the last may have a plane too, the *rest*. Then every other value that is
+    /// [absent](Value::ABSENT) stands for its pixel's rest, and none is less than that.
     Floats(Sheet<f32>, Steps),
     /// Scores as a [`Patch`] has them.
     Words(Sheet<i16>, Remainders),
@@ -334,7 +335,7 @@ impl Planes {
                 let logits = ByteLogits::new(logits.try_into().ok()?)?;
                 Values::Bytes(Sheet::decode(bytes, height, width, labels)?, logits.into(), steps)
             }
-            Kind::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels)?, steps),
+            Kind::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels + 1)?, steps),
             Kind::Words if terms.is_none() => Values::Words(Sheet::decode(bytes, height, width, labels)?, grid.remainders()),
             Kind::Words | Kind::Terms(..) => return None,
         }))?;

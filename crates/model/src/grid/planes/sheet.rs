@@ -229,6 +229,17 @@ impl<'a, T: Value> Stack<'a, T> {
         }
     }
 
+    /// The planes of so many labels, and the [rest](super::Values::Floats) if it has one.
+    #[inline(always)]
+    pub(super) fn split_rest(self, labels: usize) -> (Stack<'a, T>, Option<&'a Plane<T>>) {
+        match self.labels.split_last() {
+            Some((&last, own)) if usize::from(last) == labels => {
+                (Stack { labels: own, planes: &self.planes[..=own.len()], ..self }, Some(self.plane(own.len())))
+            }
+            _ => (self, None),
+        }
+    }
+
     /// That of any label at one pixel.
     #[inline(always)]
     pub fn value(&self, pixel: usize, label: Label) -> T {

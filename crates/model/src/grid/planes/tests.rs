@@ -22,24 +22,27 @@ fn steps() -> Steps {
     Steps::fit(2.0, 0.0, f64::INFINITY)
 }
 
-fn sheet<T: Value>(rect: Rect, value: impl Fn(u8) -> T) -> Sheet<T> {
+fn sheet<T: Value>(rect: Rect, value: impl Fn(u8) -> T, rest: Option<T>) -> Sheet<T> {
     let mut builder = Builder::new(rect.height, rect.width, 0);
     while let Some(place) = builder.place() {
         let at = |i: usize| (rect.top + place.top + (i / SIDE) as u64, rect.left + place.left + (i % SIDE) as u64);
         for label in 0..LABELS {
             builder.add(label as Label, &std::array::from_fn(|i| value(byte(at(i).0, at(i).1, label))));
         }
+        rest.into_iter().for_each(|rest| builder.add(LABELS as Label, &[rest; AREA]));
         let row = |y: usize| (0..SIDE).map(|x| u16::from(is_hole(at(y * SIDE).0, at(x).1)) << x).sum();
         builder.end_block(&std::array::from_fn(row));
     }
     builder.finish()
 }
 
-/// The same model in bytes and in floats.
-fn both(rect: Rect, isa: Isa) -> [Planes; 2] {
+/// The same model in bytes, in floats, and in floats with a rest.
+fn each_kind(rect: Rect, isa: Isa) -> [Planes; 3] {
     let table = logits();
-    let bytes = Values::Bytes(sheet(rect, |byte| byte), ByteLogits::new(table).unwrap().into(), steps());
-    [bytes, Values::Floats(sheet(rect, |byte| table[usize::from(byte)]), steps())].map(|values| {
+    let bytes = Values::Bytes(sheet(rect, |byte| byte, None), ByteLogits::new(table).unwrap().into(), steps());
+    let floats = sheet(rect, |byte| table[usize::from(byte)], None);
+    let sparse = sheet(rect, |byte| if byte > 0 { table[usize::from(byte)] } else { f32::ABSENT }, Some(table[0]));
+    [bytes, Values::Floats(floats, steps()), Values::Floats(sparse, steps())].map(|values| {
         let scores = Scores::new(LABELS, SCORE_SHIFT, values, isa);
         let mut planes = Planes { scores, ..Planes::default() };
         planes.resize_edges(rect);
@@ -66,7 +69,7 @@ fn cost(y: u64, x: u64, label: usize) -> f64 {
 #[test]
 fn costs_are_the_exact_ones_rounded_down_in_any_type_and_instruction_set() {
     for (isa, shift) in Isa::available().into_iter().flat_map(|isa| [(isa, -3), (isa, 7), (isa, 10)]) {
-        for planes in both(WHOLE, isa) {
+        for planes in each_kind(WHOLE, isa) {
             let costs = planes.costs(shift, isa);
             for place in blocks_of(WHOLE.height, WHOLE.width) {
                 let block = costs.block(place.top as usize / SIDE, place.left as usize / SIDE);
@@ -103,7 +106,7 @@ fn a_labeling_is_scored_on_the_values_and_patches_never_cost_more() {
     let pixels = || (0..WHOLE.bottom()).flat_map(|y| (0..WHOLE.right()).map(move |x| (y, x)));
     let labels: Vec<_> = pixels().map(|(y, x)| if is_hole(y, x) { 0 } else { (y + x / 40) as u8 % 19 }).collect();
     let exact: u64 = pixels().zip(&labels).map(|((y, x), &label)| cost(y, x, label.into()).ceil() as u64).sum();
-    for planes in Isa::available().into_iter().flat_map(|isa| both(WHOLE, isa)) {
+    for planes in Isa::available().into_iter().flat_map(|isa| each_kind(WHOLE, isa)) {
         assert_eq!(planes.cost_of(&labels, WHOLE.width), exact);
         assert!(planes.scores.holes().into_iter().eq(pixels().map(|(y, x)| is_hole(y, x))));
         let (mut patch, table) = (Patch::default(), logits());
@@ -126,13 +129,13 @@ fn planes_are_the_same_however_they_were_cut_or_stored() {
         height,
         width,
     });
-    let parts = cuts.map(|rect| both(rect, Isa::best()));
+    let parts = cuts.map(|rect| each_kind(rect, Isa::best()));
     for (rect, kind) in
-        [WHOLE, Rect { top: 5, left: 16, height: 35, width: 33 }].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+        [WHOLE, Rect { top: 5, left: 16, height: 35, width: 33 }].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
     {
         let (mut gathered, mut bytes) = (Planes::default(), Vec::new());
         gathered.gather(rect, &[0, 1, 2].map(|i| (cuts[i], &parts[i][kind]))).unwrap();
-        assert_eq!(gathered.hash(), both(rect, Isa::best())[kind].hash());
+        assert_eq!(gathered.hash(), each_kind(rect, Isa::best())[kind].hash());
         gathered.encode(&mut bytes);
         assert_eq!(Planes::decode(&mut &bytes[..], &grid, rect, Isa::best()).unwrap().hash(), gathered.hash());
         assert!(Planes::decode(&mut &bytes[..bytes.len() - 1], &grid, rect, Isa::best()).is_none());
@@ -145,10 +148,10 @@ fn earlier(y: u64, x: u64) -> (Label, f32) {
     (((y / 5 + x / 11) % LABELS as u64) as Label, if is_known { [0.4, 30.0][x as usize % 2] } else { 0.0 })
 }
 
-fn with_terms(rect: Rect, isa: Isa, biases: &[f32]) -> [Planes; 2] {
+fn with_terms(rect: Rect, isa: Isa, biases: &[f32]) -> [Planes; 3] {
     let pixels = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| earlier(y, x)));
     let (classes, amounts): (Vec<_>, Vec<_>) = pixels.unzip();
-    both(rect, isa).map(|mut planes| {
+    each_kind(rect, isa).map(|mut planes| {
         let preferences = Sheet::of_preferences(rect, &classes, &amounts);
         planes.scores.add_terms(Biases::new(biases.to_vec()).unwrap().into(), Some(preferences)).unwrap();
         planes
@@ -170,7 +173,7 @@ fn summed_plainly(biases: &[f32]) -> Planes {
         let row = |y: usize| (0..SIDE).map(|x| u16::from(is_hole(at(y * SIDE).0, at(x).1)) << x).sum();
         builder.end_block(&std::array::from_fn(row));
     }
-    let mut planes = both(WHOLE, Isa::best())[1].clone();
+    let mut planes = each_kind(WHOLE, Isa::best())[1].clone();
     planes.scores.values = Values::Floats(builder.finish(), steps());
     planes
 }
@@ -227,7 +230,7 @@ fn terms_beside_the_values_give_the_bits_of_their_sums_however_they_were_cut_or_
 
 #[test]
 fn a_pinned_pixel_allows_only_its_label() {
-    for mut planes in both(WHOLE, Isa::best()) {
+    for mut planes in each_kind(WHOLE, Isa::best()) {
         planes.scores.pin(&[(17 * WHOLE.width + 18, 7)]);
         let (costs, mut words) = (planes.costs(10, Isa::best()), [0; AREA]);
         for label in 0..LABELS {

@@ -17,6 +17,7 @@ mod intents;
 mod runs;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,10 @@ const STALE_AFTER_WITH_INTENT: Duration = Duration::from_secs(30);
 /// A run brings no block that comes after so many bytes of its raster for each byte that is free for early blocks. With a
 /// fixed reach, the far blocks of one run leave no room for the near ones of the next. See journal/one-planner-for-reading.md.
 const REACH: u64 = 5;
+
+/// Early blocks take no more than this and what has been read so far. When a fleet begins, they would else hold up those
+/// that are due.
+const EARLY_BYTES_AT_FIRST: u64 = 512 << 20;
 
 /// A reader that waits for a disk passes on its signs of life so often.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -104,14 +109,16 @@ struct Queue {
     blocks: BTreeMap<Key, Entry>,
     /// Those that have yet to be begun, by the numbers of their hints.
     waiting: BTreeMap<u64, Key>,
-    /// Those that go with an intent, unless another wants them then.
-    tied: BTreeSet<(u64, Key)>,
+    /// Those that go with an intent, unless another wants them then. By the raster, and then the intent.
+    tied: BTreeSet<(u64, u64, Key)>,
     rasters: BTreeMap<u64, Raster>,
     /// Numbers hints, intents and entries.
     clock: u64,
     /// The bytes of all entries, and of those that are not due.
     held_bytes: u64,
     early_bytes: u64,
+    /// Those of the blocks that readers have taken since it last had no raster.
+    taken_bytes: u64,
     /// The threads that are reading files on this machine.
     reading_near: usize,
     near_at_once: usize,
@@ -196,7 +203,8 @@ pub(super) fn take(key: Key) -> Option<Packed> {
         queue = STARTED.wait_timeout(queue, LOOK_EVERY).unwrap().0;
     }
     queue.rasters.get_mut(&key.0)?.intents.note_served(key);
-    let Entry { due, phase, .. } = queue.remove(key)?;
+    let Entry { due, phase, bytes, .. } = queue.remove(key)?;
+    queue.taken_bytes = queue.taken_bytes.saturating_add(bytes);
     let _dropped = match (&phase, due) {
         (Phase::Waiting { expected_bytes, .. }, Some((hint, _)))
             if queue.due_bytes().saturating_add(*expected_bytes) > Budget::now().due =>
@@ -224,6 +232,9 @@ pub(super) fn fetch(file: &dyn Stored, block: Rect) -> Result<Packed, InputError
 pub(super) fn forget(raster: u64) {
     let mut queue = queue();
     queue.rasters.remove(&raster);
+    if queue.rasters.is_empty() {
+        queue.taken_bytes = 0;
+    }
     let own = queue.blocks.range((raster, 0, [0; 2])..(raster + 1, 0, [0; 2]));
     let keys: Vec<_> = own.map(|(&key, _)| key).collect();
     let _dropped: Vec<_> = keys.into_iter().map(|key| queue.remove(key)).collect();
@@ -239,9 +250,18 @@ fn add_intent(parts: &[(u64, Rect)]) -> u64 {
 }
 
 fn note_due(intent: u64, parts: &[(u64, Rect)]) {
-    let mut queue = queue();
-    for (raster, _) in parts {
-        queue.rasters.get_mut(raster).into_iter().for_each(|raster| raster.intents.note_due(intent));
+    let (mut queue, mut dropped) = (queue(), Vec::new());
+    for &(raster, _) in parts {
+        let Some(Raster { intents, .. }) = queue.rasters.get_mut(&raster) else { continue };
+        intents.note_due(intent);
+        let current = intents.first_current;
+        // Early blocks for tiles that have gone elsewhere would leave no room for the runs of those that have come instead.
+        let passed = queue.tied_to(raster, 0..current).filter(|key| queue.blocks[key].due.is_none());
+        dropped.extend(Vec::from_iter(passed).into_iter().filter_map(|key| queue.tie_again(key, current)));
+    }
+    if !dropped.is_empty() {
+        go_on(queue);
+        STARTED.notify_all();
     }
 }
 
@@ -253,12 +273,9 @@ fn remove_intent(intent: u64, parts: &[(u64, Rect)]) {
     for &(raster, rect) in parts {
         queue.rasters.get_mut(&raster).into_iter().for_each(|raster| raster.intents.remove(intent, rect));
     }
-    for (_, key) in Vec::from_iter(queue.tied.range((intent, Key::default())..(intent + 1, Key::default())).copied()) {
-        let entry = queue.remove(key).expect("only entries are tied");
-        match entry.tie.and_then(|(rect, _)| queue.tie(key.0, rect)) {
-            tie @ Some(_) => queue.insert(key, Entry { tie, ..entry }),
-            None => dropped.push(entry),
-        }
+    for &(raster, _) in parts {
+        let own = Vec::from_iter(queue.tied_to(raster, intent..intent + 1));
+        dropped.extend(own.into_iter().filter_map(|key| queue.tie_again(key, 0)));
     }
     go_on(queue);
     STARTED.notify_all();
@@ -312,9 +329,13 @@ fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError
         return Ok(vec![first]);
     }
     let (budget, held) = (Budget::now(), queue());
-    let limits = [budget.all.saturating_sub(held.held_bytes), REACH * budget.early.saturating_sub(held.early_bytes)];
+    let early = budget.early.min(EARLY_BYTES_AT_FIRST.saturating_add(held.taken_bytes));
+    let limits = [budget.all.saturating_sub(held.held_bytes), REACH * early.saturating_sub(held.early_bytes)];
+    let ahead = held.rasters.get(&file.key(block).0).map_or(0, |raster| raster.intents.pixels_ahead());
     drop(held);
-    Ok(runs::around(file, first, limits, |block| queue().distance_to(file, block)))
+    // On a cluster, the upper half of what is left may yet go to another node.
+    let sure_pixels = if seamline_io::access::memory_bytes().is_some() { ahead / 2 } else { u64::MAX };
+    Ok(runs::around(file, first, limits, sure_pixels, |block| queue().distance_to(file, block)))
 }
 
 /// Starts those blocks of a run that are still wanted and have room, together with a reader's own chunks.
@@ -386,6 +407,7 @@ impl Queue {
             clock: 0,
             held_bytes: 0,
             early_bytes: 0,
+            taken_bytes: 0,
             reading_near: 0,
             near_at_once: NEAR_AT_ONCE_AT_FIRST,
             call: Arc::default(),
@@ -430,12 +452,26 @@ impl Queue {
         }
     }
 
-    fn tie(&self, raster: u64, rect: Rect) -> Option<(Rect, u64)> {
-        Some((rect, self.rasters.get(&raster)?.intents.first_in(rect, 0)?))
+    /// To the first intent from a number on.
+    fn tie(&self, raster: u64, rect: Rect, from: u64) -> Option<(Rect, u64)> {
+        Some((rect, self.rasters.get(&raster)?.intents.first_in(rect, from)?))
+    }
+
+    fn tied_to(&self, raster: u64, intents: Range<u64>) -> impl Iterator<Item = Key> {
+        let [start, end] = [intents.start, intents.end].map(|intent| (raster, intent, Key::default()));
+        self.tied.range(start..end).map(|&(.., key)| key)
+    }
+
+    /// Takes out an entry that no intent from a number on wants. What it gives must be dropped outside the lock.
+    fn tie_again(&mut self, key: Key, from: u64) -> Option<Entry> {
+        let entry = self.remove(key).expect("only entries are tied");
+        let Some(tie) = entry.tie.and_then(|(rect, _)| self.tie(key.0, rect, from)) else { return Some(entry) };
+        self.insert(key, Entry { tie: Some(tie), ..entry });
+        None
     }
 
     fn new_entry(&mut self, file: &dyn Stored, block: Rect, phase: Phase) -> Entry {
-        let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect));
+        let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect, 0));
         Entry { id: self.tick(), due: None, tie, bytes: 0, phase }
     }
 
@@ -443,7 +479,7 @@ impl Queue {
         if let (Phase::Waiting { .. }, Some((hint, _))) = (&entry.phase, entry.due) {
             self.waiting.insert(hint, key);
         }
-        self.tied.extend(entry.tie.map(|(_, intent)| (intent, key)));
+        self.tied.extend(entry.tie.map(|(_, intent)| (key.0, intent, key)));
         self.held_bytes += entry.bytes;
         self.early_bytes += if entry.due.is_none() { entry.bytes } else { 0 };
         assert!(self.blocks.insert(key, entry).is_none(), "a block has two entries");
@@ -453,7 +489,7 @@ impl Queue {
     fn remove(&mut self, key: Key) -> Option<Entry> {
         let entry = self.blocks.remove(&key)?;
         entry.due.inspect(|(hint, _)| _ = self.waiting.remove(hint));
-        entry.tie.inspect(|&(_, intent)| _ = self.tied.remove(&(intent, key)));
+        entry.tie.inspect(|&(_, intent)| _ = self.tied.remove(&(key.0, intent, key)));
         self.held_bytes -= entry.bytes;
         self.early_bytes -= if entry.due.is_none() { entry.bytes } else { 0 };
         Some(entry)
@@ -532,6 +568,19 @@ mod tests {
         intents[4] = None;
         // 0 had been read, the tile of 4 has gone, and nobody wants 6, which ends the run.
         assert_eq!([0, 1, 3, 4, 5, 6, 7].map(taken), [None, Some(1), Some(3), None, Some(5), None, None]);
+    }
+
+    #[test]
+    fn a_tile_that_many_later_ones_have_passed_wants_nothing_until_its_own_turn() {
+        let mut intents = Intents::default();
+        (0..200).for_each(|number| intents.add(number, block(number)));
+        let is_wanted = |intents: &Intents, left| intents.distance_to((0, 0, [0, left]), block(left)).is_some();
+        intents.note_due(199);
+        assert!(is_wanted(&intents, 5));
+        (100..190).for_each(|number| intents.note_due(number));
+        assert!(!is_wanted(&intents, 5) && is_wanted(&intents, 195));
+        intents.note_due(4);
+        assert!(is_wanted(&intents, 5));
     }
 
     #[test]

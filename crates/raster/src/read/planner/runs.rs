@@ -6,23 +6,27 @@
 use seamline_model::Rect;
 use seamline_store::{GAP_BYTES_MAX, REQUEST_BYTES_MAX};
 
-use super::Stored;
 use super::chunks::{Chunk, bytes_of, requests_for};
+use super::{CHUNK_OVERHEAD_BYTES, Stored};
 
 /// A run steps over at most so many blocks in a row, however small, and looks at no more than so many on each side.
 const SKIPPED_MAX: usize = 256;
 const STEPS_MAX: usize = 4096;
+
+/// A block that is no larger is fetched even for a tile that may go to another node, since its request costs far more.
+const CHEAP_BYTES: u64 = 64 << 10;
 
 /// A block, and where it lies.
 pub(super) type Located = (Rect, Vec<Chunk>);
 
 /// The run around a block, which comes first. The others follow in the order in which they are worth having, and take no more
 /// than `room`. `distance` gives the pixels that will be read before a block, if it is wanted at all. None is taken that
-/// lies more than `reach` bytes of input ahead.
+/// lies more than `reach` bytes of input ahead, and no large one beyond the pixels that are sure to be read here.
 pub(super) fn around(
     file: &dyn Stored,
     first: Located,
     [room, reach]: [u64; 2],
+    sure_pixels: u64,
     distance: impl Fn(Rect) -> Option<u64>,
 ) -> Vec<Located> {
     // A block whose bands lie apart extends a request for each band.
@@ -38,8 +42,10 @@ pub(super) fn around(
             let Ok(chunks) = file.locate(block) else { break };
             let own_bytes = bytes_of(&chunks);
             let is_within_reach = |&distance: &u64| {
-                let bytes_ahead = u128::from(distance) * u128::from(bytes) * u128::from(file.layers());
+                let held = bytes.saturating_add((run.len() * chunks.len()) as u64 * CHUNK_OVERHEAD_BYTES);
+                let bytes_ahead = u128::from(distance) * u128::from(held) * u128::from(file.layers());
                 bytes_ahead <= u128::from(reach) * u128::from(pixels)
+                    && (distance <= sure_pixels || own_bytes <= requests * CHEAP_BYTES)
             };
             if own_bytes > 0 && distance(block).filter(is_within_reach).is_some() && file.is_missing(block) {
                 (bytes, pixels) = (bytes.saturating_add(own_bytes + gap_bytes), pixels + block.area() as u64);

@@ -16,6 +16,7 @@ use tiff_reader::{ByteOrder, Ifd, TiffFile, filters};
 use super::tables::Table;
 use super::{Tiff, explain, lzw, predictor};
 use crate::read::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
+use crate::read::fetching::Fetching;
 use crate::read::pool::with_pool;
 use crate::read::stamps::{self, Stamped};
 use crate::rects;
@@ -292,6 +293,16 @@ impl Decoder for TiffImage {
         if self.planes > 1 && self.is_plain {
             self.is_wanted = is_wanted.into();
         }
+    }
+
+    fn fetching(&self) -> Option<Fetching> {
+        let (Layout { extent, block: (height, width), .. }, ranges) = (self.layout, self.planes as u32);
+        let blocks = (extent.height.div_ceil(height) * self.across()) as u64;
+        Some(Fetching { block_pixels: (height * width) as u64, objects: 1, ranges, blocks })
+    }
+
+    fn has_far_index(&self) -> bool {
+        self.table.whole().is_none()
     }
 
     fn locate(&self, rect: Rect) -> Result<Vec<Chunk>, InputError> {

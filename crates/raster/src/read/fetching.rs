@@ -1,0 +1,57 @@
+//! How many requests a raster in a store will take, and how much memory helps to make them fewer.
+
+use serde::{Deserialize, Serialize};
+
+use super::Raster;
+
+/// The memory in which runs may wait, and the same if a block takes so many requests. Those fall only with its root.
+const RUNS_BYTES: u64 = 2 << 30;
+const RUNS_BYTES_OF_MANY: u64 = 6 << 30;
+const MANY_REQUESTS: u32 = 8;
+
+/// The [planner](super::planner) has a quarter of a usual node's cache for early blocks, and knows of so many.
+const EARLY_BYTES_MIN: u64 = 512 << 20;
+const KNOWN_BLOCKS: f64 = 4096.0;
+
+/// How a raster in a store is cut into objects.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fetching {
+    pub block_pixels: u64,
+    /// The objects that each have a part of every block, and the ranges in each of them.
+    pub objects: u32,
+    pub ranges: u32,
+    /// The blocks in an object.
+    pub blocks: u64,
+}
+
+impl Fetching {
+    fn requests_for_a_block(self) -> u32 {
+        self.objects.saturating_mul(self.ranges)
+    }
+}
+
+impl Raster {
+    /// What it could use of a process's cache to join its requests, beyond the usual.
+    pub(crate) fn runs_bytes(&self) -> u64 {
+        let Some(fetching) = self.fetching.filter(|fetching| fetching.blocks > 1) else { return 0 };
+        let most = if fetching.requests_for_a_block() >= MANY_REQUESTS { RUNS_BYTES_OF_MANY } else { RUNS_BYTES };
+        most.min(self.stored_bytes)
+    }
+
+    /// About how many requests one pass over it takes. A raster on a disk takes none.
+    pub fn requests(&self) -> u64 {
+        let Some(fetching) = self.fetching else { return 0 };
+        let extent = self.header.extent();
+        let share = self.version.gaps.as_ref().map_or(1.0, |gaps| gaps.coverage.share(extent));
+        let pixels = share * extent.height as f64 * extent.width as f64;
+        let blocks = (pixels / fetching.block_pixels.max(1) as f64).max(1.0);
+        let (block_bytes, requests) = (self.stored_bytes as f64 / blocks, f64::from(fetching.requests_for_a_block()));
+        // The blocks that can wait make about a square, and a run takes about one of its rows.
+        let waiting = ((EARLY_BYTES_MIN + self.runs_bytes() / 4) as f64 / block_bytes).min(KNOWN_BLOCKS);
+        let run = waiting.sqrt().min(requests * seamline_store::REQUEST_BYTES_MAX as f64 / block_bytes);
+        let in_an_object = fetching.blocks.max(1) as f64;
+        // An object of many blocks is opened once to check it, and once to read it.
+        let openings = if fetching.blocks > 1 { 2.0 * (blocks / in_an_object).ceil() } else { 0.0 };
+        (blocks * requests / run.clamp(1.0, in_an_object) + openings * f64::from(fetching.objects)) as u64
+    }
+}

@@ -29,12 +29,17 @@ pub(crate) struct Sourced {
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
     pub cache_bytes: u64,
+    /// The requests for a tile that is read by itself.
+    pub tile_requests: u64,
     /// The memory of its weights, and of a model that is held whole.
     pub held_bytes: u64,
     /// That of the headers and the lists of files which the model keeps.
     pub admitted: Admitted,
     pub lookahead: Lookahead,
 }
+
+/// At a cloud's usual prices, a request costs as much as a core does in this time.
+const REQUEST_MICROS: u64 = 64_000;
 
 /// How the solver's numbers differ from those of a grid with fractions.
 pub(crate) struct Units {
@@ -157,7 +162,8 @@ impl seamline_model::Wrapper for Sourced {
         } else {
             model_bytes + WRITING_BYTES.saturating_sub(workspace_bytes / 2)
         };
+        let fetch_micros = self.tile_requests.saturating_mul(REQUEST_MICROS);
         let open_bytes = needs.open_bytes.saturating_add(beside_solver);
-        Needs { workspace_bytes, open_bytes, cache_bytes: self.cache_bytes, ..needs }
+        Needs { workspace_bytes, open_bytes, cache_bytes: self.cache_bytes, fetch_micros, ..needs }
     }
 }

@@ -13,6 +13,7 @@ use crate::contained::{Contained, attempt};
 use crate::guarded::{Guarded, contents_of, names_of};
 use crate::masked::Masked;
 use crate::merging::{MergedParent, Merging};
+use crate::model::Pass;
 use crate::sourced::{Sourced, Units};
 use crate::update::{FetchBlob, Members};
 use crate::{
@@ -102,7 +103,7 @@ impl Source {
 
     /// About how many bytes one pass over the model reads from its files, if the nodes read those. This looks at each.
     pub fn traffic(&self) -> Option<Traffic> {
-        self.shared().map(|model| Traffic { bytes: model.stored_bytes(), requests: model.requests() })
+        self.shared().map(|model| Traffic { bytes: model.stored_bytes(), requests: model.requests(Pass::Whole) })
     }
 
     pub(crate) fn shared(&self) -> Option<&Model> {
@@ -323,6 +324,7 @@ impl Spec {
             findings: about.findings(),
             reading_bytes,
             cache_bytes,
+            tile_requests: self.source.shared().map_or(0, |model| model.requests(Pass::OneBlock)),
             held_bytes,
             admitted,
             lookahead: Default::default(),

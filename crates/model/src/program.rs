@@ -144,6 +144,9 @@ pub struct Needs {
     /// Memory that a node could use, once, to keep input that it has decoded. The job runs without it, only slower, so
     /// admission does not count it. See [`Program::allow_cache`].
     pub cache_bytes: u64,
+    /// What the requests for one tile's input cost a node that does not have it, as the time of a core of the same price.
+    #[serde(default)]
+    pub fetch_micros: u64,
     /// Memory that the program holds for as long as it is open, whether or not it is called. It may differ a little
     /// from one node to the next.
     pub open_bytes: u64,

@@ -79,6 +79,9 @@ pub(crate) struct Visit {
 /// blocks between two rows, and decode them again for each.
 pub struct Reader(u64);
 
+/// A tile that will soon run. While there is one, the cache keeps its size though no tile is running.
+pub(crate) struct Awaited(());
+
 /// Memory that counts as the cache's while something is being made for it.
 pub(crate) struct Room(u64);
 
@@ -136,6 +139,7 @@ struct Cache {
     makers: BTreeMap<Key, Weak<Mutex<()>>>,
     granted: u64,
     visits: usize,
+    awaited: usize,
     lent: u64,
     in_the_making: u64,
     /// See [`Held`].
@@ -409,6 +413,20 @@ impl Drop for Reader {
     }
 }
 
+impl Awaited {
+    pub fn new() -> Awaited {
+        cache().awaited += 1;
+        Awaited(())
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        let mut cache = cache();
+        cache.awaited = cache.awaited.saturating_sub(1);
+    }
+}
+
 impl Room {
     pub fn make(bytes: u64) -> Room {
         let mut room = Room(0);
@@ -464,6 +482,7 @@ impl Cache {
             makers: BTreeMap::new(),
             granted: 0,
             visits: 0,
+            awaited: 0,
             lent: 0,
             in_the_making: 0,
             held: 0,
@@ -473,7 +492,8 @@ impl Cache {
     }
 
     fn limit(&self) -> u64 {
-        let shared = if self.visits > 0 { self.granted } else { memory::allowance().min(OUTSIDE_BYTES_MAX) };
+        let is_in_a_job = self.visits > 0 || (self.awaited > 0 && self.granted > OUTSIDE_BYTES_MAX);
+        let shared = if is_in_a_job { self.granted } else { memory::allowance().min(OUTSIDE_BYTES_MAX) };
         shared + self.lent
     }
 

@@ -31,6 +31,7 @@ const DISK: u64 = (69 << 30) / 10;
 /// What learning 10,000 weights of 180 classes needs, with tiles of 64 x 64 pixels.
 const LEARNING: Needs = Needs {
     cache_bytes: 0,
+    fetch_micros: 0,
     open_bytes: 0,
     workspace_bytes: 16 << 20,
     state_bytes: 64 * 64 * 720,

@@ -260,6 +260,7 @@ impl Program for Toy {
         let seams_max = self.neighbours.iter().map(Vec::len).max().unwrap_or(0) as u64;
         self.claims.unwrap_or(Needs {
             cache_bytes: 0,
+            fetch_micros: 0,
             open_bytes: 0,
             workspace_bytes: 10_000,
             state_bytes: self.state_bytes,

@@ -177,6 +177,22 @@ pub enum Form {
     Scenes(Survey),
 }
 
+/// How much of a model is read.
+#[derive(Clone, Copy)]
+pub(crate) enum Pass {
+    Whole,
+    OneBlock,
+}
+
+impl Pass {
+    fn requests(self, raster: &seamline_raster::Raster) -> u64 {
+        match self {
+            Pass::Whole => raster.requests(),
+            Pass::OneBlock => raster.requests_for_a_block(),
+        }
+    }
+}
+
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
@@ -324,11 +340,11 @@ impl Model {
         }
     }
 
-    /// About how many requests that takes, if they are in a store.
-    pub fn requests(&self) -> u64 {
+    /// About how many requests it takes to read its files, if they are in a store.
+    pub(crate) fn requests(&self, pass: Pass) -> u64 {
         match self {
-            Model::Map(map) => map.requests(),
-            Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| raster.requests()),
+            Model::Map(map) => map.requests(pass),
+            Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| pass.requests(raster)),
             _ => 0,
         }
     }

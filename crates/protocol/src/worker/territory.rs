@@ -31,6 +31,8 @@ const PLANNED_AT_ONCE: usize = 512;
 /// A new range begins with the input around it, which has to be fetched and decoded once more. That pays for work of this
 /// cost in round 1, where it cuts through tiles that all read, and of that cost later.
 const RANGE_COST_MIN: [Cost; 2] = [750_000, 200_000];
+/// Or for what a tile's requests cost, up to this. A stack of 180 files takes as many for each row of a range.
+const RANGE_COST_MAX: Cost = 30_000_000;
 /// Or for work that takes so many times as long. It is no less, since a store that is overrun makes all work look long.
 const RANGE_SLOWNESS: u32 = 2;
 
@@ -95,7 +97,8 @@ impl Run {
         let &(first, _) = taken.first()?;
         let cost = taken.iter().map(|(_, due)| due.cost).sum();
         let shares_input = self.header.plan.outline.needs.cache_bytes > 0 && taken.iter().any(|(_, due)| due.reads);
-        let least = if shares_input { RANGE_COST_MIN[usize::from(round > 1)] } else { 0 };
+        let fetch_cost = self.header.plan.outline.needs.fetch_micros.min(RANGE_COST_MAX);
+        let least = if shares_input { RANGE_COST_MIN[usize::from(round > 1)].max(fetch_cost) } else { 0 };
         let pays = cost >= least || self.speed(round).time(cost) >= Duration::from_micros(least) * RANGE_SLOWNESS;
         // The node itself has to run whatever is left.
         let is_last_resort = has == 0 && taker.is_none();

@@ -38,6 +38,11 @@ impl Raster {
         most.min(self.stored_bytes)
     }
 
+    /// Those of a block that is fetched by itself.
+    pub fn requests_for_a_block(&self) -> u64 {
+        self.fetching.map_or(0, |fetching| fetching.requests_for_a_block().into())
+    }
+
     /// About how many requests one pass over it takes. A raster on a disk takes none.
     pub fn requests(&self) -> u64 {
         let Some(fetching) = self.fetching else { return 0 };

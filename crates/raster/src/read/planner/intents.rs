@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use seamline_model::Rect;
 
 use super::Key;
+use crate::cache::Awaited;
 use crate::rects;
 
 /// The side of a cell of the index.
@@ -25,6 +26,7 @@ pub struct Intent {
     number: u64,
     /// Rectangles of opened rasters.
     parts: Vec<(u64, Rect)>,
+    _awaited: Awaited,
 }
 
 /// Those that touch one raster.
@@ -51,7 +53,7 @@ impl Intent {
     pub fn new(hint: impl FnOnce()) -> Intent {
         seamline_io::ahead::foreseeing(hint);
         let parts = FORESEEN.take();
-        Intent { number: super::add_intent(&parts), parts }
+        Intent { number: super::add_intent(&parts), parts, _awaited: Awaited::new() }
     }
 
     /// Says that it is time to fetch for it. The same hints must follow.

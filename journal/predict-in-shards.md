@@ -51,3 +51,5 @@ The next thing to try is an encoder of our own that writes zstd's frames with ru
 - Writes cost 1.9 cents a gigapixel, as before. Workers that make whole shards would remove that.
 - Packing begins only when all windows are stored, and an update unpacks on the driver alone.
 - `tests/corpus` needs a sharded store at the next release.
+
+We asked for a machine with a GPU three more times for 0.6.0, and none could be started.

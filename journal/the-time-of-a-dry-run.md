@@ -27,3 +27,12 @@ Repeat `benches/object_store.py DIR dry-run --weights W.json` on a quiet machine
 
 Five kinds of job took 0.8 to 2.7 times what their dry runs said, and their first rounds were 67% to 98% of their time. So the time is now multiplied by 1.4. To sample the later rounds would need each tile's neighbours solved too.
 That would have put those five between 0.55 and 1.9. But it was fitted on them, and a second try on a machine that was overloaded eight times gave 0.4 to 3.0. The factor of two is still not shown.
+
+## Waiting is no work
+
+Once tiles were fetched by [a planner](one-planner-for-reading.md), the sample's input was no longer fetched ahead. Nobody had granted the sample a cache, so the planner had no room. Each wait counted as work: 648 megapixels of COGs were given 3.0 core-hours and took 0.05, and the dry run itself took 46 s.
+The sample now has up to 256 MiB, and is timed by its thread's processor clock, which an overloaded machine hardly moves either.
+
+The requests are not sampled, since a run of four tiles says nothing of the planner's runs. They follow from the objects in a block, the blocks in an object, and the root of the blocks that can wait (`raster::read::fetching`).
+
+DRYRESULTS

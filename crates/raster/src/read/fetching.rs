@@ -7,7 +7,7 @@ use super::Raster;
 /// The memory in which runs may wait, and the same if a block takes so many requests. Those fall only with its root.
 const RUNS_BYTES: u64 = 2 << 30;
 const RUNS_BYTES_OF_MANY: u64 = 6 << 30;
-const MANY_REQUESTS: u32 = 8;
+const MANY_REQUESTS: u64 = 8;
 
 /// The [planner](super::planner) has a quarter of a usual node's cache for early blocks, and knows of so many.
 const EARLY_BYTES_MIN: u64 = 512 << 20;
@@ -31,20 +31,27 @@ impl Fetching {
 }
 
 impl Raster {
+    fn fetchings(&self) -> impl Iterator<Item = Fetching> {
+        self.on_own_grids().filter_map(|raster| raster.fetching)
+    }
+
     /// What it could use of a process's cache to join its requests, beyond the usual.
     pub(crate) fn runs_bytes(&self) -> u64 {
-        let Some(fetching) = self.fetching.filter(|fetching| fetching.blocks > 1) else { return 0 };
-        let most = if fetching.requests_for_a_block() >= MANY_REQUESTS { RUNS_BYTES_OF_MANY } else { RUNS_BYTES };
-        most.min(self.stored_bytes)
+        let most = if self.requests_for_a_block() >= MANY_REQUESTS { RUNS_BYTES_OF_MANY } else { RUNS_BYTES };
+        if self.fetchings().any(|fetching| fetching.blocks > 1) { most.min(self.stored_bytes) } else { 0 }
     }
 
     /// Those of a block that is fetched by itself.
     pub fn requests_for_a_block(&self) -> u64 {
-        self.fetching.map_or(0, |fetching| fetching.requests_for_a_block().into())
+        self.fetchings().map(Fetching::requests_for_a_block).max().unwrap_or(0).into()
     }
 
     /// About how many requests one pass over it takes. A raster on a disk takes none.
     pub fn requests(&self) -> u64 {
+        self.on_own_grids().map(Raster::own_requests).fold(0, u64::saturating_add)
+    }
+
+    fn own_requests(&self) -> u64 {
         let Some(fetching) = self.fetching else { return 0 };
         let extent = self.header.extent();
         let share = self.version.gaps.as_ref().map_or(1.0, |gaps| gaps.coverage.share(extent));

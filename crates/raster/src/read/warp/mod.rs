@@ -116,6 +116,7 @@ impl Warp {
             stored_bytes: rasters().map(|raster| raster.stored_bytes).fold(0, u64::saturating_add),
             block_pixels: block_pixels as u64,
             passing_bytes: 0,
+            fetching: None,
             bands: None,
             view: Default::default(),
             lookups: None,

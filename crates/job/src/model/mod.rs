@@ -344,6 +344,7 @@ impl Model {
     pub(crate) fn requests(&self, pass: Pass) -> u64 {
         match self {
             Model::Map(map) => map.requests(pass),
+            Model::Series(series) => series.maps().iter().map(|map| map.requests(pass)).fold(0, u64::saturating_add),
             Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| pass.requests(raster)),
             _ => 0,
         }

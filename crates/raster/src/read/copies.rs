@@ -12,6 +12,7 @@ use bytes::Bytes;
 use seamline_model::Rect;
 
 use super::BlockStore;
+use super::fetching::MANY_REQUESTS;
 use super::planner::Packed;
 use crate::cache::{Class, Key, Value};
 
@@ -23,6 +24,8 @@ pub(crate) type Origins = Vec<Arc<Origin>>;
 pub(crate) struct Origin {
     key: Key,
     is_kept: AtomicBool,
+    /// Whether its tile takes so many requests that the copy stays in any memory that is spare.
+    is_dear: bool,
 }
 
 struct Copy {
@@ -47,6 +50,7 @@ pub(super) fn hold(store: &BlockStore, block: Rect, packed: &Packed) {
     if bytes > 0 && USED.with_borrow(Option::is_some) {
         let origin = Arc::new(Origin {
             key,
+            is_dear: store.layers() >= MANY_REQUESTS,
             is_kept: key.get::<Copy>().is_some_and(|copy| copy.is_wanted.load(Ordering::Relaxed)).into(),
         });
         let spill = Box::new(store.keeper_of_packed(block));
@@ -99,8 +103,10 @@ impl Origin {
 
 impl Drop for Origin {
     fn drop(&mut self) {
-        if !*self.is_kept.get_mut() {
-            self.key.remove();
+        match (*self.is_kept.get_mut(), self.is_dear) {
+            (true, _) => {}
+            (false, true) => self.key.set_class(Class::Shortcut),
+            (false, false) => self.key.remove(),
         }
     }
 }

@@ -7,7 +7,7 @@ use super::Raster;
 /// The memory in which runs may wait, and the same if a block takes so many requests. Those fall only with its root.
 const RUNS_BYTES: u64 = 2 << 30;
 const RUNS_BYTES_OF_MANY: u64 = 6 << 30;
-const MANY_REQUESTS: u64 = 8;
+pub(super) const MANY_REQUESTS: u64 = 8;
 
 /// The [planner](super::planner) has a quarter of a usual node's cache for early blocks, and knows of so many.
 const EARLY_BYTES_MIN: u64 = 512 << 20;

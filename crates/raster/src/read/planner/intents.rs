@@ -84,13 +84,14 @@ impl Intents {
         self.pixels += rect.area() as u64;
     }
 
-    pub fn note_due(&mut self, number: u64) {
+    /// Tiles do not always run in the order of their intents, so none counts as passed by unless room `is_short`.
+    pub fn note_due(&mut self, number: u64, is_short: bool) {
         self.front = self.distances.get(&number).copied().unwrap_or(self.front);
         if self.lately_due.back() != Some(&number) {
             self.lately_due.push_back(number);
             self.lately_due.drain(..self.lately_due.len().saturating_sub(PASSED_BY));
         }
-        let first = self.lately_due.iter().min().filter(|_| self.lately_due.len() == PASSED_BY);
+        let first = self.lately_due.iter().min().filter(|_| is_short && self.lately_due.len() == PASSED_BY);
         self.first_current = first.copied().unwrap_or(0);
     }
 

@@ -251,9 +251,10 @@ fn add_intent(parts: &[(u64, Rect)]) -> u64 {
 
 fn note_due(intent: u64, parts: &[(u64, Rect)]) {
     let (mut queue, mut dropped) = (queue(), Vec::new());
+    let is_short = queue.early_bytes > Budget::now().early / 4 * 3;
     for &(raster, _) in parts {
         let Some(Raster { intents, .. }) = queue.rasters.get_mut(&raster) else { continue };
-        intents.note_due(intent);
+        intents.note_due(intent, is_short);
         let current = intents.first_current;
         // Early blocks for tiles that have gone elsewhere would leave no room for the runs of those that have come instead.
         let passed = queue.tied_to(raster, 0..current).filter(|key| queue.blocks[key].due.is_none());
@@ -575,11 +576,13 @@ mod tests {
         let mut intents = Intents::default();
         (0..200).for_each(|number| intents.add(number, block(number)));
         let is_wanted = |intents: &Intents, left| intents.distance_to((0, 0, [0, left]), block(left)).is_some();
-        intents.note_due(199);
+        intents.note_due(199, true);
         assert!(is_wanted(&intents, 5));
-        (100..190).for_each(|number| intents.note_due(number));
+        (100..190).for_each(|number| intents.note_due(number, true));
         assert!(!is_wanted(&intents, 5) && is_wanted(&intents, 195));
-        intents.note_due(4);
+        intents.note_due(190, false);
+        assert!(is_wanted(&intents, 5));
+        intents.note_due(4, true);
         assert!(is_wanted(&intents, 5));
     }
 

@@ -34,12 +34,18 @@ A listing costs as much as 12 reads, so the client now lists a folder from 5 fil
 
 A tile that is read by itself takes 181 requests, which cost as much as 12 s of a core, for 0.1 s of work. These are a window of 20480 x 20480 pixels on two nodes of three threads and 20 GiB:
 
-RESULTS
+| | Requests until round 1 was saved | After that | Cents a Gpx for all |
+|---|---|---|---|
+| With paged tables only | Not told apart | 38,900 in all | 3.7 |
+| With longer plans | 23,900 | 16,400 | 3.9 |
+| With dearer loans, and the cache kept | 33,100 | 6,600 | 3.8 |
+
+**So far nothing was gained in all.** The two nodes' speeds were far apart, and rounds overlap. The last run's log showed two more causes. Tiles are not run in the order in which they are announced, so blocks were taken for passed and dropped though there was room. And tiles that woke unexpectedly had no copies. Blocks now count as passed only when room is short, and a stack's copies stay in any spare memory.
 
 - **Loans.** The sea wakes in rounds 3 to 8, and its tiles were lent a few at a time. A program now says what a tile's requests cost (`Needs::fetch_micros`), and a helper gets no range whose work is less. With one or two requests a tile nothing changes.
 - **The cache shrank between tiles.** While no tile ran, it was held to the 1 GiB of readers outside a job. A tile's input is started just before that tile begins, so any idle moment could throw out the copies that were kept for later rounds. We saw it by pages of tables that were fetched five times on two nodes.
 - **Runs were short.** A node planned with half of its tiles, up to 2,048, in a quarter of 2.4 GB. It now knows of 4,096 tiles, and wants 6 GiB more for a stack and 2 GiB more for shards and COGs. Beyond the half that may still go to another node, it takes only blocks of up to 64 KiB. Two thirds of these classes have under 2 kB a block.
-- **A node is never told that a tile has gone elsewhere,** so its early blocks stayed, and left no room for the runs of the tiles that came instead. The protocol could withdraw its hints, but only by a new message through the helper and the child. Instead a tile counts as gone once 64 later ones have become due. Only its early blocks go, so a wrong guess costs one run.
+- **A node is never told that a tile has gone elsewhere,** so its early blocks stayed, and left no room for the runs of the tiles that came instead. The protocol could withdraw its hints, but only by a new message through the helper and the child. Instead a tile counts as gone once 64 later ones have become due and room is short. Only its early blocks go, so a wrong guess costs one run.
 
 Early blocks begin with 512 MiB and grow by what has been read. On eight machines the store's bandwidth had been the limit in the first half minute, with up to two thirds of the cores idle. For the same reason a tile is now due 20 delays ahead, and not 10. Neither change was measured by itself.
 

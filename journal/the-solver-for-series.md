@@ -73,7 +73,7 @@ The dearest ordinary edge or change has 19 bits, and costs are clipped at 25. On
 
 ## What is left
 
-1. **`never_beside` between classes that often touch.** With buildings kept from roads in a dense town, one crop of six stayed at 1%, even as one tile, and another missed 0.1% narrowly. The command had not converged on such a place after five rounds and 23 µs, when we stopped it. One of its dates alone took 18 rounds and 22 µs. Whether the relaxation or the labeling is at fault is not known. Expansion moves on one date, with the steps as costs, would tell.
+1. **`never_beside` between classes that often touch.** With buildings kept from roads in a dense town, one crop of six stayed at 1%, even as one tile, and another missed 0.1% narrowly. On that place the command stalled at 1.6%, after 15 rounds and 43 µs. One of its dates alone took 18 rounds and 22 µs. Whether the relaxation or the labeling is at fault is not known. Expansion moves on one date, with the steps as costs, would tell.
 2. **Later visits start cold,** and solve the whole tile to mend one seam. Keeping the shares near poor seams would bring the hard crops near 1 µs.
 3. **16 bits and bare cells,** by joining `wavefront`, should halve the sweeps' time at least.
 4. **A sea that is flat on all dates** has no coarse cells, and is untested.

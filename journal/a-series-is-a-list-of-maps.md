@@ -28,6 +28,11 @@ A cloud must score 0 and keep its edges, and a hole must have neither. Only all 
 - A pin on any date counts as data. Otherwise one date would have had a label where the next had a hole, whose stand-in is class 0, and a rule could have forbidden that step.
 - A raster of scores keeps its guide's edges under a cloud. Weights make their edges of the missing features, so a cloud gets their strongest edge.
 
+## A probability of 0
+
+We overlooked that it rules its class out. A random forest says 0 and 1 all the time, so two dates soon leave a pixel no allowed history, and one such pixel made the whole job stall with a score of -7e10.
+Under `never_becomes` a probability in floats is now at least a millionth, much as one in bytes always was. To cap masks in logits likewise was turned down: a masked class would become a detour round a rule, and so appear where its user has ruled it out.
+
 ## The minimum area
 
 The passes of [merging](merging-small-patches.md) are reused as they are, for one date after another. The question was what a patch may become.

@@ -77,3 +77,14 @@ def test_an_upload_a_detached_job_and_a_fetched_window_give_the_same_maps(up):
     assert (maps("part-{date}.tif") == alone[:, 20:90, 30:120]).all()
     np.testing.assert_array_equal(rasters.read("part.tif"), rasters.read("left.tif")[:, 20:90, 30:120])
     assert "{date}" in rasters.refusal("fetch", job, *on, "-o", "one.tif")
+
+
+def test_python_submits_arrays_and_fetches_their_dates(up):
+    import seamline
+
+    logits = np.stack([rasters.speckled(year // 2, 40, 50, classes=3, parcel=13)[1] for year in YEARS])
+    options = {"time": 0, "dates": YEARS, "scores": "logits", "trust_input": True}
+    job = seamline.Client(up(1).folder).submit(logits, **options)
+    assert (job.result().labels == seamline.label(logits, **options).labels).all()
+    assert job.fetch("map-{date}.tif", change="change.tif").dates == ["2021", "2022", "2023"]
+    assert (maps("map-{date}.tif") == job.fetch().labels).all()

@@ -242,6 +242,17 @@ def test_weights_score_each_date_and_a_cloud_takes_the_class_around_it():
     assert truth[0, 0] != 0 and (np.load("cloudy.npy")[10:22, 10:22] == truth[0, 0]).all()
 
 
+def test_of_two_certain_dates_that_break_a_rule_one_gives_way():
+    votes = np.float32(np.round(10 * rasters.softmax(rasters.speckled(1, 50, 60, classes=3, parcel=20)[1])) / 10)
+    inputs = []
+    for name, label in zip("abc", (1, 0, 0), strict=True):
+        votes[:, 5, 5] = np.arange(3) == label
+        inputs.append(rasters.write(f"{name}.tif", votes, photometric="minisblack"))
+    options = "--scores", "probabilities", *write_rules(house=["land", "water"])[2:], "-o", "{date}.npy"
+    assert rasters.run("label", *inputs, *options)["status"] == "converged"
+    assert [np.load(f"{name}.npy")[5, 5] for name in "abc"] == [0, 0, 0]
+
+
 def test_no_map_is_replaced_unless_all_can_be():
     options = (write_flat("a.tif", 0), write_flat("b.tif", 1), *write_rules(), "-o", "{date}-map.tif")
     write_flat("b-map.tif", 0)

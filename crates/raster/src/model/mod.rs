@@ -59,6 +59,9 @@ pub use window::{Bounds, windowed};
 /// About so many pixels of the guide are read at a time.
 const PATCH_PIXELS: usize = 1 << 14;
 
+/// Two dates that are each quite sure may contradict a rule of their series, and one of them must then give way.
+const LEAST_PROBABILITY_IN_SERIES: f32 = 1e-6;
+
 /// What the bands of a raster hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -273,7 +276,9 @@ impl Scored {
         let given = (self.smoothing * units).min(edge_cost_max.into()) / f64::from(farthest);
         let strength = given as u32;
         let (is_whole, has_holes) = (self.raster.header.is_whole, self.raster.header.has_holes);
+        let has_forbidden_steps = self.has_edges_at_holes && self.legend.forbidden_steps().next().is_some();
         let quantiser = Quantiser {
+            least_probability: if has_forbidden_steps { LEAST_PROBABILITY_IN_SERIES } else { 0.0 },
             kind: self.kind,
             is_whole,
             has_holes: has_holes || self.is_clipped,

@@ -25,6 +25,8 @@ pub(super) struct Quantiser {
     pub kind: ScoreKind,
     pub is_whole: bool,
     pub has_holes: bool,
+    /// A lower probability counts as this one. Unless that is 0, none rules its class out.
+    pub least_probability: f32,
     /// In a nat.
     pub steps: f32,
     pub edge_cost_max: u32,
@@ -94,6 +96,8 @@ impl Quantiser {
     /// The logit of a probability.
     #[inline(always)]
     pub fn log_of(&self, probability: f32) -> f32 {
+        let probability =
+            if probability < self.least_probability && !self.is_whole { self.least_probability } else { probability };
         let log = ln_f32(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability });
         if !self.is_whole & (probability == 0.0) { f32::MIN } else { log }
     }
@@ -174,6 +178,7 @@ mod tests {
 
     fn quantiser(kind: ScoreKind) -> Quantiser {
         Quantiser {
+            least_probability: 0.0,
             kind,
             is_whole: false,
             has_holes: true,

@@ -20,6 +20,9 @@ Each date is an ordinary `MapModel`, described by the ordinary call with its own
 Only the first was built. The oldest date's map is OUT, whose log decides [the one commit](one-commit-for-all-outputs.md), so a series that grows keeps its log. The other maps and the change are its companions.
 A `fetch` learns the maps' names from the job, so it takes its place among their writers only once it has found that job.
 
+`--hold` pins dates to their published maps. We had read those as plain inputs, which was wrong: after a run that was killed between its commit and its installs, the old map was held, and the pending install then replaced it.
+Now a companion's handover names its map, and a command finishes every commit that concerns a held map before it reads that.
+
 ## Clouds
 
 A cloud must score 0 and keep its edges, and a hole must have neither. Only all dates together can tell which a pixel is. `raster::model::clouds` lies between each date's source and its terms, so the solver never sees a cloud, and all dates have the same holes.

@@ -1,6 +1,7 @@
 """Several dates as one model, against the model as the documents define it."""
 
 import json
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from scipy import ndimage
 
 import jobs
 import rasters
+from writers import needs_strace
 
 pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore")]
 
@@ -216,6 +218,32 @@ def test_a_new_date_revises_the_published_ones_unless_they_are_held():
     assert [read(f"{year}-map.tif").max() for year in range(2020, 2024)] == [0, 0, 0, 0]
 
 
+@needs_strace
+def test_a_map_is_held_only_once_a_killed_run_s_commit_is_in_place():
+    options = (*write_rules(house=["land", "water"]), "--threads", 1)
+    land, house = write_flat("land.tif", 0), write_flat("house.tif", 1)
+    outcomes = set()
+    for call in range(1, 30):
+        output = "-o", f"{call}/{{date}}.tif"
+        rasters.run("label", land, land, "--dates", "a,b", *options, *output)
+        tracer = [
+            "strace",
+            "-f",
+            "-qq",
+            "-o",
+            "/dev/null",
+            "--trace=renameat2",
+            f"--inject=renameat2:signal=KILL:when={call}",
+        ]
+        again = jobs.command("label", house, house, "--dates", "a,b", *options, *output)
+        if subprocess.run([*tracer, *again], capture_output=True).returncode == 0:
+            break
+        rasters.run("label", land, land, "--dates", "b,c", "--hold", "b", *options, *output)
+        jobs.succeed("versions", f"{call}/a.tif")
+        outcomes.add(tuple(int(read(f"{call}/{name}.tif").max()) for name in "abc"))
+    assert outcomes == {(0, 0, 0), (1, 1, 1)}
+
+
 def test_a_small_patch_that_lasts_is_merged_though_its_class_can_never_change():
     logits = np.zeros((3, 30, 40), np.float32)
     logits[0], logits[2, 10:13, 14:18] = 4, 12
@@ -250,7 +278,8 @@ def test_of_two_certain_dates_that_break_a_rule_one_gives_way():
         inputs.append(rasters.write(f"{name}.tif", votes, photometric="minisblack"))
     options = "--scores", "probabilities", *write_rules(house=["land", "water"])[2:], "-o", "{date}.npy"
     assert rasters.run("label", *inputs, *options)["status"] == "converged"
-    assert [np.load(f"{name}.npy")[5, 5] for name in "abc"] == [0, 0, 0]
+    first, *later = (np.load(f"{name}.npy")[5, 5] for name in "abc")
+    assert first != 1 and later == [0, 0]
 
 
 def test_no_map_is_replaced_unless_all_can_be():

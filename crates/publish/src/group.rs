@@ -16,6 +16,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use seamline_io::OutputError;
 use seamline_store::Place;
@@ -27,6 +28,8 @@ use crate::log::{Claim, Event, Log, Standing};
 use crate::state::{Position, Reference};
 use crate::storage::Plan;
 use crate::upkeep::Installer;
+
+const HANDOVER: &str = "handover.json";
 
 /// The drafts of all the outputs of one command or job.
 pub struct Group {
@@ -42,6 +45,9 @@ struct Handover<C> {
     source: String,
     contents: C,
     metadata: BTreeMap<String, Vec<u8>>,
+    /// The map whose commit may name it.
+    #[serde(default)]
+    map: Option<Reference>,
 }
 
 /// What has become of each companion. One with an error will never be published.
@@ -75,8 +81,9 @@ impl Group {
         loop {
             let mut proposals = Vec::new();
             let mut hand_over = || {
-                let of_companion =
-                    |(number, draft): (_, &Draft)| draft.hand_over(contents[number], &|found| objection(number, found));
+                let of_companion = |(number, draft): (_, &Draft)| {
+                    draft.hand_over(map, contents[number], &|found| objection(number, found))
+                };
                 proposals = numbered().map(of_companion).collect::<Result<_, _>>()?;
                 Ok(companions.iter().map(|companion| map.log.reference_to(companion)).collect())
             };
@@ -184,11 +191,16 @@ impl Draft {
     }
 
     fn place_of_handover(&self) -> Place {
-        self.log.layout.draft(self.ticket().draft).join("handover.json")
+        self.log.layout.draft(self.ticket().draft).join(HANDOVER)
     }
 
     /// Fails if its commit would. It gives `None` if that has been made.
-    fn hand_over(&self, contents: &Contents, objection: Objection) -> Result<Option<Proposal>, OutputError> {
+    fn hand_over(
+        &self,
+        map: &Draft,
+        contents: &Contents,
+        objection: Objection,
+    ) -> Result<Option<Proposal>, OutputError> {
         let Some(proposal) = self.propose(contents, objection, &mut || Ok(Vec::new()))? else { return Ok(None) };
         let handover = Handover {
             writer: self.terms.writer.clone(),
@@ -196,6 +208,7 @@ impl Draft {
             source: self.source.clone(),
             contents,
             metadata: contents.metadata.iter().map(|(suffix, content)| (suffix.clone(), content.to_vec())).collect(),
+            map: Some(self.log.reference_to(map)),
         };
         let text = serde_json::to_vec(&handover).expect("it is JSON");
         let (draft, place) = (self.ticket().draft, self.place_of_handover());
@@ -225,7 +238,7 @@ impl Draft {
             return Ok(Published::default());
         }
         let handover = text.and_then(|text| serde_json::from_slice(&text).ok()).filter(Handover::is_sound);
-        let Handover { writer, overwrite, source, contents, metadata } =
+        let Handover { writer, overwrite, source, contents, metadata, .. } =
             handover.ok_or_else(|| self.log.unusable("the parts of its new version have been removed"))?;
         let mut draft = self.clone();
         (draft.terms, draft.source) = (Terms { writer, overwrite }, source);
@@ -278,14 +291,34 @@ impl Log {
         Reference { name: within.unwrap_or(&whole).into(), is_relative: within.is_some(), draft, seen }
     }
 
+    fn referred_to(&self, Reference { name, is_relative, .. }: &Reference) -> Result<Log, OutputError> {
+        match if *is_relative { self.place().parent().join(name) } else { Place::Url(name.clone()) } {
+            Place::Path(path) => Log::reached_by(&path, &self.systems),
+            Place::Url(name) => Log::reached_by(name.as_ref(), &self.systems),
+        }
+    }
+
+    /// Puts in place all that has been committed for an output, as a map or as another's companion. It is for one who builds
+    /// on that output, which a killed writer's commit would otherwise replace later. It writes nothing if none is due.
+    pub fn finish_commits_at(output: &Path) -> Result<(), OutputError> {
+        let finish = |log: Log| {
+            let (_, errors) = log.reread().map_err(|cause| log.refused(cause))?.finish_commit()?;
+            errors.into_iter().next().map_or(Ok(()), Err)
+        };
+        let log = Log::unread(output)?;
+        for draft in log.storage.entries(&log.layout.drafts()).map_err(|cause| log.refused(cause))? {
+            let place = log.layout.drafts().join(&draft).join(HANDOVER);
+            let text = log.storage.read(&place).map_err(|cause| log.failed(cause))?;
+            let handover = text.and_then(|text| serde_json::from_slice::<Handover<Contents>>(&text).ok());
+            handover.and_then(|handover| handover.map).map_or(Ok(()), |map| finish(log.referred_to(&map)?))?;
+        }
+        finish(log)
+    }
+
     /// Commits and installs the companions that one of its commits names. It gives the errors of those that are still due.
     pub(crate) fn commit_companions(&self, plan: &Plan) -> Vec<OutputError> {
-        let commit = |Reference { name, is_relative, draft, seen }: &Reference| {
-            let log = match if *is_relative { self.place().parent().join(name) } else { Place::Url(name.clone()) } {
-                Place::Path(path) => Log::reached_by(&path, &self.systems),
-                Place::Url(name) => Log::reached_by(name.as_ref(), &self.systems),
-            };
-            let mut companion = Draft::new(log?, Terms::default()).into_companion();
+        let commit = |reference @ Reference { draft, seen, .. }: &Reference| {
+            let mut companion = Draft::new(self.referred_to(reference)?, Terms::default()).into_companion();
             companion.resume(Claim { draft: *draft, seen: *seen, is_named_by_a_commit: true, ..Claim::default() });
             companion.commit_from_handover()
         };

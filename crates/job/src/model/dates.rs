@@ -118,6 +118,13 @@ impl SeriesReading {
         Ok(names.into_iter().enumerate().skip(held).collect())
     }
 
+    /// The name of the map of each date that is held. `first` is MODEL.
+    pub fn maps_held(&self, first: &str) -> Result<Vec<String>, InputError> {
+        let Some(pattern) = self.held_maps.as_ref().filter(|_| self.is_series()) else { return Ok(Vec::new()) };
+        let names = self.names(first)?;
+        Ok(names[..self.held(&names)?].iter().map(|name| pattern.replace(DATE, name)).collect())
+    }
+
     /// How many of these dates are held.
     pub(super) fn held(&self, names: &[String]) -> Result<usize, InputError> {
         let Some(last) = &self.hold else { return Ok(0) };

@@ -73,6 +73,11 @@ impl Destination {
             return if is_dated { refusal("--change is for a series; give an input for each date") } else { Ok(()) };
         };
         let has_date = |path: &Path| path.to_string_lossy().contains(DATE);
+        if self.date.is_none() && has_date(&self.path) {
+            return refusal(
+                "a request lists the maps of a series: the first as `path`, its number as `date`, and the rest as `later`",
+            );
+        }
         if self.date != Some(dates.held) || dates.held + 1 + self.later.len() != dates.names.len() {
             return refusal(&format!("a series has a map for each date, so OUT needs {DATE}, as in 'maps/{DATE}.tif'"));
         }

@@ -60,7 +60,7 @@ def main() -> None:
     cli.add_argument("--threads", type=int, default=4)
     cli.add_argument("--latency-ms", type=float, default=100)
     cli.add_argument("--unnamed", action="store_true", help="leave out --changed, which earlier releases lack")
-    cli.add_argument("--trace", action="store_true", help="print each request of each update")
+    cli.add_argument("--trace", action="store_true", help="delay the whole job too, and print each request")
     given = cli.parse_args()
     height, width = map(int, given.size.split("x"))
     with bench.scratch() as scratch, stores.serving(bucket := Bucket(Path(scratch))):
@@ -73,7 +73,7 @@ def main() -> None:
 
             def count(request: Request) -> None:
                 kinds.append(kind_of(request))
-                if given.trace and options:
+                if given.trace:
                     name = request.key or request.query.get("prefix")
                     print(f"{time.monotonic() - start:.2f} {request.command} {name}\n", end="")
                 time.sleep(delay)
@@ -87,7 +87,7 @@ def main() -> None:
 
         seeds = bench.seeds(given)
         bench.header("Run", *map(str.capitalize, KINDS), "All", "Seconds")
-        run(f"The whole job, with {len(chunks)} chunks", 0)
+        run(f"The whole job, with {len(chunks)} chunks", given.latency_ms / 1000 * given.trace)
         for seed in seeds:
             row, column = random.Random(seed).choice(chunks)
             bucket.put(f"scores.zarr/0.{row}.{column}", chunk(seed + len(chunks)))

@@ -10,7 +10,7 @@ PREFACE = """\
 # The commands
 
 This page is generated from the program's `--help`, which also gives an example of each command. A flag is described only where it first appears.
-The Python package's command adds [`predict`](networks.md) and [the commands for vector files](polygons.md).
+The program hands [`predict`](networks.md), [`nightly`](nightly.md) and [the commands for vector files](polygons.md) to the Python package. It looks for that in `SEAMLINE_PYTHON`, or else in the active environment and on the `PATH`.
 
 | Exit code | Meaning |
 |---|---|

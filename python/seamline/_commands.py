@@ -174,11 +174,6 @@ def run(words: list[str], program: Callable[[list[str]], int]) -> int:
             stream.reconfigure(encoding="utf-8", errors="surrogateescape")
     if command == "help" and rest[:1] and rest[0] in (*COMMANDS, *EXTENDED):
         return run([rest[0], "--help"], program)
-    if words in ([], ["help"], ["-h"], ["--help"]):
-        code = program(words)
-        lines = [f"  {name:<12} {own.__doc__}" for name, own in COMMANDS.items()]
-        print("\nCommands of the Python package:", *lines, sep="\n", file=sys.stderr if code else sys.stdout)
-        return code
     try:
         if own := COMMANDS.get(command):
             own(Parser(f"seamline {command}", description=own.__doc__), rest)

@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import math
 import os
+import warnings
 from pathlib import Path
 
 import numpy as np
 
+from . import _native
+from ._calls import wait
 from ._chunks import Array
 from ._errors import BadInput
 from ._ground import LATTICE, Ground
@@ -19,6 +22,8 @@ from ._tables import number_in
 
 # A patch that has so many vertices before it is finished is written in several parts. That bounds the memory.
 VERTICES_MAX = 1 << 20
+# A GeoParquet file ends with the row group that takes it past this size.
+FILE_BYTES = 128 << 20
 # A GeoPackage is opened for each write, and has its index updated, so it is given so many bytes of shapes at a time.
 WRITE_BYTES = 64 << 20
 
@@ -33,33 +38,51 @@ def polygons(
     simplify: float | str | None = None,
     overwrite: bool = False,
     threads: int | None = None,
+    cluster: Place | bool = False,
+    token_file: Place | None = None,
 ) -> str:
     """Writes a polygon for each patch of a map: pixels of one class that share sides.
 
-    `output` is a GeoPackage, or if it ends in `.parquet` a folder of GeoParquet files, which may be of any size. Each
-    polygon has its class's `value`, its name as `class`, its `pixels` and its `hectares`. Returns the name of the output.
+    `output` is a GeoPackage, or if it ends in `.parquet` a folder of GeoParquet files, which may be of any size and in
+    a store. Each polygon has its class's `value`, its name as `class`, its `pixels` and its `hectares`. Returns
+    the name of the output.
 
     `simplify` lets borders move by so many pixels, or by a length such as `"2m"`, and leaves no gap and no overlap.
     `pixels` and `hectares` are still those of the patch.
+
+    A `cluster`, given as for `label`, outlines GeoParquet on its nodes. The files are the same.
     """
-    write_polygons(Pieces([Map(labels, legend)], threads), [""], output, simplify, overwrite)
+    if token_file is not None and not cluster:
+        raise BadInput("a token is for a cluster; name that too")
+    fleet = _native.Fleet() if cluster else None
+    if fleet:
+        if Path(output).suffix.lower() != ".parquet":
+            raise BadInput(f"a cluster makes only GeoParquet; let {output} end in .parquet")
+        wait(fleet.reach(None if isinstance(cluster, bool) else os.fspath(cluster), token_file))
+    write_polygons(Pieces([Map(labels, legend)], threads), [""], output, simplify, overwrite, fleet)
     return os.fspath(output)
 
 
 def write_polygons(
-    pieces: Pieces, prefixes: list[str], output: Place, simplify: float | str | None, overwrite: bool
+    pieces: Pieces,
+    prefixes: list[str],
+    output: Place,
+    simplify: float | str | None,
+    overwrite: bool,
+    fleet: _native.Fleet | None = None,
 ) -> None:
     """The fields `value` and `class` of each map begin with its prefix."""
     ground, ending = pieces.ground, Path(output).suffix.lower()
-    if ending not in (".gpkg", ".parquet") or "://" in os.fspath(output):
-        raise BadInput(f"{output} is no place for polygons; give a path on a disk that ends in .parquet or .gpkg")
+    if ending != ".parquet" and (ending != ".gpkg" or "://" in os.fspath(output)):
+        raise BadInput(f"{output} is no place for polygons; give a name that ends in .parquet, or on a disk in .gpkg")
     tolerance = None if simplify is None else tolerance_in_pixels(simplify, ground)
     fields = [(prefix, source.names) for prefix, source in zip(prefixes, pieces.maps, strict=True)]
     with pixel_areas(ground, pieces.side) as areas:
         how = areas, ground.transform.to_gdal(), VERTICES_MAX, tolerance
         if ending == ".parquet":
             crs = ground.globe.crs.to_json() if ground.crs else None
-            pieces.engine.write_geoparquet(how, output, overwrite, fields, crs)
+            if warning := pieces.engine.write_geoparquet(how, (output, overwrite, FILE_BYTES), fields, crs, fleet):
+                warnings.warn(warning, stacklevel=3)
             return
         with new_layer(output, overwrite, ground.crs, "Polygon") as add:
             rows = Rows(fields)

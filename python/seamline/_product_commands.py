@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import json
+import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
 from unicodedata import normalize
@@ -49,6 +50,9 @@ def run_polygons(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     """Write a polygon for each patch of a map"""
     add_map_flags(parser, labels="MAP")
     add_polygon_flags(parser, "", is_required=True)
+    parser.add_argument("--cluster", metavar="DIR_OR_URL", help="have this cluster's nodes outline the map")
+    parser.add_argument("--token-file", metavar="FILE", help="a file with your token for that")
+    warnings.formatwarning = lambda message, *_: f"warning: {message}\n"
     print("wrote", polygons(**vars(parser.parse_args(words))))
 
 

@@ -66,7 +66,7 @@ mod _native {
         legend::read_legend,
         loan::{Loan, array_axes, array_coding, array_georeference, band_places},
         main,
-        products::{Pieces, covered_pixels},
+        products::{Fleet, Pieces, covered_pixels},
         raster::{Folder, Reader, read_text},
         results::{NewFile, class_counts, classes, evaluate, georeference, is_current, save_raster},
         vectors::copy_with_sidecars,

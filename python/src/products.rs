@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
+use seamline_cli::Login;
 use seamline_model::Rect;
+use seamline_node::Outliners;
 use seamline_products::{
-    Amount, ClassField, Count, Error, GeoParquet, Ground, Key, Lattice, Outlining, Pair, Source, Surveyor, Table, Work,
-    ZonePolygon, Zones, covered, locate, outline, tally,
+    Amount, ClassField, Count, Error, GeoParquet, Ground, Key, Lattice, Outlining, Pair, Source, StoredMap, Surveyor,
+    Table, Work, ZonePolygon, Zones, covered, locate, outline, tally,
 };
 use seamline_raster::{ClassMap, Raster};
 
+use crate::call::Call;
 use crate::raster::Reader;
 use crate::{BadInput, raise};
 
@@ -137,17 +141,25 @@ impl Pieces {
         })
     }
 
-    /// `fields` has the prefix of the columns of each map, and its classes' names. `crs` is PROJJSON.
+    /// `output` is as for [`GeoParquet::begin`].
+    /// `fields` has the prefix of the columns of each map, and its classes' names. `crs` is PROJJSON. It gives
+    /// a warning if the `fleet` has left work to this process.
     fn write_geoparquet(
         &self,
         python: Python<'_>,
         tracing: Tracing,
-        path: PathBuf,
-        overwrite: bool,
+        output: (PathBuf, bool, usize),
         fields: Vec<(String, BTreeMap<u16, String>)>,
         crs: Option<&str>,
-    ) -> PyResult<()> {
-        let crs = serde_json::from_str(crs.unwrap_or("null")).map_err(|why| BadInput::new_err(why.to_string()))?;
+        fleet: Option<&Fleet>,
+    ) -> PyResult<Option<String>> {
+        let outliners = fleet.and_then(|fleet| fleet.0.lock().unwrap().take());
+        let maps = Vec::from_iter(
+            self.maps.iter().cloned().map(|(raster, is_255_a_class)| StoredMap { raster, is_255_a_class }),
+        );
+        assert!(outliners.is_none() || maps.len() == 1, "a cluster outlines one map");
+        let crs: serde_json::Value =
+            serde_json::from_str(crs.unwrap_or("null")).map_err(|why| BadInput::new_err(why.to_string()))?;
         let shifts = (0..fields.len() as u32).rev().map(|place| 16 * place);
         let fields = Vec::from_iter(fields.into_iter().zip(shifts).map(|((prefix, names), shift)| ClassField {
             prefix,
@@ -155,10 +167,34 @@ impl Pieces {
             names,
         }));
         self.run(python, true, |source, work| {
-            let folder = GeoParquet::begin(&path, overwrite)?;
-            folder.write(tracing.of(source, folder.scratch()), work, &fields, &crs)?;
+            let Tracing(_, transform, vertices_max, tolerance) = tracing;
+            let recipe = (&maps, self.side, transform, vertices_max, tolerance, &fields, &crs);
+            let folder = GeoParquet::begin(&output.0, output.1, output.2, &recipe)?;
+            let fleet = outliners.as_ref().map(|outliners| (outliners as _, &maps[0]));
+            folder.write(tracing.of(source, folder.scratch()), work, (&fields, &crs), fleet)?;
             (work.check)()?;
-            folder.publish()
+            folder.publish().map(|()| outliners.as_ref().and_then(Outliners::warning))
+        })
+    }
+}
+
+/// The nodes of a cluster, from when they have been reached until one map has been outlined.
+#[pyclass(frozen)]
+#[derive(Default)]
+pub struct Fleet(Arc<Mutex<Option<Outliners>>>);
+
+#[pymethods]
+impl Fleet {
+    #[new]
+    fn new() -> Fleet {
+        Fleet::default()
+    }
+
+    fn reach(&self, address: Option<String>, token_file: Option<PathBuf>) -> PyResult<Call> {
+        let held = self.0.clone();
+        Call::start(move |caller| {
+            *held.lock().unwrap() = Some(Login { token_file }.connect(address.as_deref(), caller)?.outliners()?);
+            Ok(())
         })
     }
 }
@@ -185,7 +221,10 @@ impl Pieces {
         outcome.map_err(|error| match error {
             Error::Input(error) => raise(error),
             Error::Output(error) => raise(error),
-            Error::Caller(error) => *error.downcast().expect("only Python is called"),
+            Error::Caller(error) => match error.downcast::<seamline_node::api::Error>() {
+                Ok(error) => raise(*error),
+                Err(error) => *error.downcast().expect("only a cluster and Python are called"),
+            },
         })
     }
 }

@@ -11,6 +11,7 @@ mod commands;
 mod failure;
 mod frontend;
 mod keywords;
+mod package;
 mod reminder;
 mod report;
 mod signals;
@@ -42,7 +43,7 @@ struct Arguments {
 
 /// Every command and flag, with its help.
 fn interface() -> clap::Command {
-    commands::examples::add_to_subcommands(Arguments::command(), "")
+    commands::examples::add_to_subcommands(Arguments::command(), "").after_help(package::help())
 }
 
 /// A command's operands, and the last value of each of its flags, as far as these words can be read.
@@ -82,18 +83,17 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
         RELAUNCH.get_or_init(|| words);
     }
     let arguments: Vec<_> = arguments.collect();
+    if RELAUNCH.get().is_none() && package::has_command(&arguments) {
+        let failure = package::hand_over(&arguments[1..]);
+        terminal::note(&failure);
+        return failure.exit_code();
+    }
     let parse = || Arguments::from_arg_matches(&interface().try_get_matches_from(arguments)?);
     match std::panic::catch_unwind(|| parse().map(|arguments| arguments.command.run())) {
         Ok(Ok(Ok(()))) => 0,
         // The Python package adds to the help.
         Ok(Err(usage)) => {
             let _ = usage.print();
-            let unknown = usage.get(clap::error::ContextKind::InvalidSubcommand).map(ToString::to_string);
-            if let Some(name) = unknown
-                .filter(|it| ["predict", "rasterize", "polygons", "areas", "diff", "sample", "sheets"].contains(&&**it))
-            {
-                terminal::note(format_args!("`{name}` comes with the Python package: python -m seamline {name}"));
-            }
             usage.exit_code() as u8
         }
         Ok(Ok(Err(failure))) => {

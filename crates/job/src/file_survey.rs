@@ -8,7 +8,7 @@ use std::sync::Arc;
 use seamline_io::access;
 use seamline_model::InputError;
 use seamline_publish::{Author, Authorship};
-use seamline_raster::real_name;
+use seamline_raster::{Raster, real_name};
 
 use crate::{Blobs, Source, is_url};
 
@@ -58,6 +58,13 @@ impl FileSurvey {
         inputs.for_each_name(&mut visit)?;
         let Some(blobs) = manifests else { return Ok(()) };
         source.fetch_manifests_from(&blobs);
+        inputs.manifests().iter().try_for_each(|manifest| manifest.for_each_mosaic_file(&mut visit))
+    }
+
+    /// Adds every file of a raster whose manifest needs no blobs.
+    pub fn add_raster(&mut self, raster: &Raster) -> Result<(), InputError> {
+        let (inputs, mut visit) = (raster.inputs(), |name: &Path| self.add(name));
+        inputs.for_each_name(&mut visit)?;
         inputs.manifests().iter().try_for_each(|manifest| manifest.for_each_mosaic_file(&mut visit))
     }
 

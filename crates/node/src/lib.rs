@@ -58,7 +58,7 @@ pub mod trust;
 mod unlogged;
 
 pub use arbiter::check_store;
-pub use client::{Alone, Client, Interrupt, Order, serve_quarantine};
+pub use client::{Alone, Client, Interrupt, Order, Outliners, serve_quarantine};
 pub use config::{ClusterFile, Member, NodeConfig};
 pub use disk::{check_format, create_private_folder, has_handed_over};
 pub use machine::{default_memory_bytes, default_threads};

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use seamline_io::pulse;
 use seamline_job::{Authors, Blobs, FileSurvey, Source, Spec};
 use seamline_model::InputError;
+use seamline_products::Order;
 use seamline_protocol::{BlobId, Claim, Outline, Submission, Voids};
 use seamline_publish::{Author, Authorship};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,19 @@ pub(crate) fn submission(
     let Some(reader) = reader else { return Ok((open(), Authors::new())) };
     let (outcome, files) = pulse::noting_files(open);
     let mut survey = FileSurvey::new(Some(reader.authorship()));
+    files.iter().try_for_each(|file| survey.add(file))?;
+    Ok((outcome, survey.into_authors()))
+}
+
+/// Gives the polygons of a square of a map, and for a `reader` the published outputs that they or an error may tell of.
+pub(crate) fn outline(
+    order: &Order,
+    reader: Option<Reader>,
+) -> Result<(Result<Bytes, InputError>, Authors), InputError> {
+    let Some(reader) = reader else { return Ok((order.carry_out(), Authors::new())) };
+    let mut survey = FileSurvey::new(Some(reader.authorship()));
+    survey.add_raster(&order.map.raster)?;
+    let (outcome, files) = pulse::noting_files(|| order.carry_out());
     files.iter().try_for_each(|file| survey.add(file))?;
     Ok((outcome, survey.into_authors()))
 }

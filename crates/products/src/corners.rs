@@ -7,9 +7,10 @@
 //! fourth, and so on (O'Rourke, *Uniqueness of orthogonal connect-the-dots*, 1988).
 
 use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
 
 /// A point with a weight of 1 or -1. A saddle takes two. Corners are ordered by row, and then by column.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable, Serialize, Deserialize)]
 #[repr(transparent)]
 pub(crate) struct Corner(u64);
 

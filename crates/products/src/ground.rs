@@ -1,6 +1,7 @@
 //! The area of pixels on the ground. Only the caller knows projections, so it is asked where pixels differ in size.
 
 use seamline_model::Rect;
+use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
 use crate::runs::{Run, Runs};
@@ -28,6 +29,7 @@ pub trait Surveyor: Sync {
 }
 
 /// Areas at even steps from the first pixel of a rectangle to its last, between which the others are interpolated.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Lattice {
     /// That rectangle.
     pub rect: Rect,

@@ -1,5 +1,7 @@
 //! Joins the fragments of pieces into patches. It looks only at the pieces' rims, and never at a corner, so one thread
 //! keeps up with many that trace.
+//!
+//! What a square of pieces leaves unfinished has the form of one large piece, so the squares are joined in the same way.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -7,6 +9,7 @@ use std::io;
 use std::rc::Rc;
 
 use seamline_model::Rect;
+use serde::{Deserialize, Serialize};
 
 use crate::corners::Corner;
 use crate::runs::{NOTHING, Run, overlaps};
@@ -14,7 +17,10 @@ use crate::spill::{Spill, Spilled};
 use crate::trace::{Facts, Fragment, Side, Traced};
 
 /// One piece's fragments, divided into those that are whole patches and those that may go on in another piece.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Divided {
+    /// Those of a square have been written before it is sent.
+    #[serde(skip)]
     pub inner: Inner,
     outer: Vec<Patch>,
     /// Only the sides that have a neighbour and some data. The key of a run here is a place in `outer`.
@@ -29,11 +35,14 @@ pub(crate) struct Inner {
 }
 
 /// Fragments that are known to belong together.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Patch {
     pub facts: Facts,
     /// How many corners it has, with those that will cancel.
     pub corner_count: usize,
     held: Vec<Vec<Corner>>,
+    /// Whoever sends a patch has no disk for it.
+    #[serde(skip)]
     spilled: Vec<Spilled>,
 }
 
@@ -69,10 +78,12 @@ impl Divided {
 
 impl Patch {
     /// Its corners, in order.
-    pub fn into_corners(self, spill: &Spill) -> io::Result<Vec<Corner>> {
+    pub fn into_corners(self, spill: Option<&Spill>) -> io::Result<Vec<Corner>> {
         let mut corners = Vec::with_capacity(self.corner_count);
         self.held.into_iter().for_each(|held| corners.extend(held));
-        self.spilled.into_iter().try_for_each(|spilled| spill.take(spilled, &mut corners))?;
+        for spilled in self.spilled {
+            spill.expect("it has come from one").take(spilled, &mut corners)?;
+        }
         // This sort merges the fragments, each of which is in order.
         corners.sort();
         Ok(corners)
@@ -92,12 +103,12 @@ struct Seam {
 }
 
 impl Seam {
-    /// There is none at the edge of the map.
+    /// There is none at the edge of `extent`.
     fn at(piece: Rect, side: Side, extent: Rect) -> Option<Seam> {
         let Rect { top, left, .. } = piece;
         match side {
-            Side::Top => (top > 0).then_some(Seam { top, left, is_level: true }),
-            Side::Left => (left > 0).then_some(Seam { top, left, is_level: false }),
+            Side::Top => (top > extent.top).then_some(Seam { top, left, is_level: true }),
+            Side::Left => (left > extent.left).then_some(Seam { top, left, is_level: false }),
             Side::Bottom => {
                 (piece.bottom() < extent.bottom()).then_some(Seam { top: piece.bottom(), left, is_level: true })
             }
@@ -145,13 +156,15 @@ struct Rim {
 
 /// Takes pieces, each after those above it and to its left, and gives the patches that they finish.
 pub(crate) struct Joiner<'a> {
-    extent: Rect,
+    /// The part of the map that its pieces lie in.
+    area: Rect,
     limits: Limits,
     /// Whether a patch gets a vertex wherever its neighbour changes along a seam.
     sets_pins: bool,
-    spill: &'a Spill,
+    spill: Option<&'a Spill>,
     rims: BTreeMap<Seam, Rim>,
-    /// The corners of unfinished patches that are in memory.
+    /// Those that face out of the area, by their side and by how far along that they begin.
+    outer_rims: BTreeMap<(Side, u16), Rim>,
     held_count: usize,
     finished: Vec<Patch>,
 }
@@ -166,8 +179,15 @@ pub(crate) struct Limits {
 }
 
 impl Joiner<'_> {
-    pub fn new(extent: Rect, limits: Limits, sets_pins: bool, spill: &Spill) -> Joiner<'_> {
-        Joiner { extent, limits, sets_pins, spill, rims: BTreeMap::new(), held_count: 0, finished: Vec::new() }
+    /// Without a `spill`, all corners stay in memory.
+    pub fn new(area: Rect, limits: Limits, sets_pins: bool, spill: Option<&Spill>) -> Joiner<'_> {
+        let (rims, outer_rims) = Default::default();
+        Joiner { area, limits, sets_pins, spill, rims, outer_rims, held_count: 0, finished: Vec::new() }
+    }
+
+    /// The corners of unfinished patches that are in memory.
+    pub fn held_count(&self) -> usize {
+        self.held_count
     }
 
     /// Gives the piece's inner patches, and the others that are finished with it.
@@ -175,18 +195,25 @@ impl Joiner<'_> {
         let mut loose_ends = vec![0; outer.len()];
         let runs = rims.iter().flat_map(|(_, runs)| runs);
         runs.filter(|run| run.key != NOTHING).for_each(|run| loose_ends[run.key as usize] += 1);
-        self.held_count += outer.iter().map(|patch| patch.corner_count).sum::<usize>();
+        self.held_count += outer.iter().map(Patch::held_count).sum::<usize>();
         let nodes = outer.into_iter().zip(loose_ends).map(|(patch, loose_ends)| Node::Unfinished { patch, loose_ends });
         let links = Vec::from_iter(nodes.map(|node| Link(Rc::new(RefCell::new(node)))));
 
-        let seam_at = |side| Seam::at(piece, side, self.extent);
+        let area = self.area;
+        let seam_at = |side| Seam::at(piece, side, area);
         let earlier =
             [Side::Top, Side::Left].map(|side| (side, seam_at(side).and_then(|seam| self.rims.remove(&seam))));
         let mut met = Vec::new();
         for (side, runs) in rims {
             let rim = Rim { links: runs.iter().map(|run| links.get(run.key as usize).cloned()).collect(), runs };
+            let Some(seam) = seam_at(side) else {
+                let is_level = matches!(side, Side::Top | Side::Bottom);
+                let along = if is_level { piece.left - area.left } else { piece.top - area.top };
+                self.outer_rims.insert((side, along as u16), rim);
+                continue;
+            };
             if matches!(side, Side::Bottom | Side::Right) {
-                self.rims.insert(Seam::at(piece, side, self.extent).expect("the side has a neighbour"), rim);
+                self.rims.insert(seam, rim);
                 continue;
             }
             // A side without data has left no rim.
@@ -214,15 +241,45 @@ impl Joiner<'_> {
         for rim in earlier.into_iter().filter_map(|(_, rim)| rim).chain(met) {
             rim.links.iter().flatten().for_each(|link| self.tie_off(&link.root()));
         }
-        if self.held_count > self.limits.held {
-            self.spill_all()?;
+        if let Some(spill) = self.spill.filter(|_| self.held_count > self.limits.held) {
+            self.spill_all(spill)?;
         }
         Ok((inner, std::mem::take(&mut self.finished)))
     }
 
-    /// Checks that the last piece has finished every patch.
-    pub fn end(self) {
-        assert!(self.rims.is_empty() && self.held_count == 0, "a patch was left unfinished");
+    /// The whole area as one piece, which has the patches that may go on beyond it.
+    pub fn end(self) -> Divided {
+        let (mut whole, mut places) = (Divided::void(), BTreeMap::new());
+        let mut place_of = |link: &Link| {
+            let root = link.root();
+            *places.entry(Rc::as_ptr(&root.0)).or_insert_with(|| match root.0.replace(Node::Finished) {
+                Node::Unfinished { patch, .. } => {
+                    whole.outer.push(patch);
+                    whole.outer.len() as u32 - 1
+                }
+                _ => NOTHING,
+            })
+        };
+        let fill_up = |runs: &mut Vec<Run>, end: u16| {
+            let start = runs.last().map_or(0, |last| last.end);
+            runs.extend((start < end).then_some(Run { start, end, key: NOTHING }));
+        };
+        let mut sides = BTreeMap::<Side, Vec<Run>>::new();
+        for (&(side, along), rim) in &self.outer_rims {
+            let runs = sides.entry(side).or_default();
+            fill_up(runs, along);
+            for (run, link) in rim.runs.iter().zip(&rim.links) {
+                let key = link.as_ref().map_or(NOTHING, &mut place_of);
+                runs.push(Run { start: along + run.start, end: along + run.end, key });
+            }
+        }
+        for (side, runs) in &mut sides {
+            let is_level = matches!(side, Side::Top | Side::Bottom);
+            fill_up(runs, if is_level { self.area.width } else { self.area.height } as u16);
+        }
+        let handed_on = whole.outer.iter().map(Patch::held_count).sum::<usize>();
+        assert!(self.rims.is_empty() && self.held_count == handed_on, "a patch was left unfinished");
+        Divided { rims: sides.into_iter().collect(), ..whole }
     }
 
     /// Joins two roots whose pixels share a side, if they have one key.
@@ -280,13 +337,13 @@ impl Joiner<'_> {
         self.finished.push(patch);
     }
 
-    fn spill_all(&mut self) -> io::Result<()> {
-        for link in self.rims.values().flat_map(|rim| &rim.links).flatten() {
+    fn spill_all(&mut self, spill: &Spill) -> io::Result<()> {
+        for link in self.rims.values().chain(self.outer_rims.values()).flat_map(|rim| &rim.links).flatten() {
             if let Node::Unfinished { patch, .. } = &mut *link.root().0.borrow_mut()
                 && !patch.held.is_empty()
             {
                 let corners = std::mem::take(&mut patch.held).concat();
-                patch.spilled.push(self.spill.put(&corners)?);
+                patch.spilled.push(spill.put(&corners)?);
                 self.held_count -= corners.len();
             }
         }

@@ -18,14 +18,17 @@
 //! | `trace`, `joining`, `spill` | A piece's fragments, the patches that they add up to, and a disk for those that are unfinished |
 //! | `simplify` | Which vertices of a piece can go, with no gap and no overlap |
 //! | `outlines` | The whole way from a map to tables of polygons |
-//! | `geoparquet`, `folder` | Those tables as files, in a folder that appears whole |
+//! | `columns`, `geoparquet`, `folder` | Those tables as files, in a folder that appears whole |
+//! | `fleet` | The same with other machines, each of which takes a *square* of pieces |
 //!
 //! `journal/polygons-as-sums-of-corners.md` has the reasons.
 
 #![forbid(unsafe_code)]
 
+mod columns;
 mod corners;
 mod error;
+mod fleet;
 mod folder;
 mod geoparquet;
 mod ground;
@@ -40,8 +43,10 @@ mod trace;
 mod work;
 mod zones;
 
+pub use columns::ClassField;
 pub use error::Error;
-pub use geoparquet::{ClassField, GeoParquet};
+pub use fleet::{Fleet, Order, StoredMap};
+pub use geoparquet::GeoParquet;
 pub use ground::{Ground, Lattice, Surveyor};
 pub use outlines::{Outlining, Table, outline};
 pub use runs::Key;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use seamline_model::Rect;
+use seamline_raster::rects;
 
 use crate::corners::{Corner, Point, Rings};
 use crate::error::Error;
@@ -14,11 +15,14 @@ use crate::spill::Spill;
 use crate::trace::{Facts, trace};
 use crate::work::{Work, pieces};
 
+/// A *square* has so many pieces each way. Its patches are joined before any neighbour's, so any machine can do that.
+pub(crate) const SQUARE_PIECES: usize = 8;
+
 /// A table ends once it has so many corners, which take 4 MiB as WKB.
 const TABLE_CORNERS: usize = 1 << 18;
 
 /// While one thread outlines a huge patch, each of the others may get so many tables ahead of it.
-const TABLES_PER_THREAD: usize = 4;
+pub(crate) const TABLES_PER_THREAD: usize = 4;
 
 /// Unfinished patches may keep as many corners in memory as so many of the largest have.
 const LARGEST_PATCHES_HELD: usize = 4;
@@ -59,10 +63,19 @@ pub struct Table {
 
 /// The finished patches of the next table.
 #[derive(Default)]
-struct Batch {
+pub(crate) struct Batch {
     inner: Vec<Inner>,
     joined: Vec<Patch>,
     corner_count: usize,
+}
+
+type SendBatch<'a> = dyn FnMut(Batch) -> Result<(), Error> + 'a;
+
+/// Joins the pieces of one square, or the squares of the map, and cuts the finished patches into batches.
+pub(crate) struct Stage<'a> {
+    joiner: Joiner<'a>,
+    batch: Batch,
+    scratch: &'a Path,
 }
 
 /// Makes the tables, has `encode` convert each on any thread, and gives `write` the results in a fixed order.
@@ -72,49 +85,89 @@ pub fn outline<T: Send>(
     encode: &(impl Fn(Table) -> Result<T, Error> + Sync),
     mut write: impl FnMut(T) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let Outlining { source, ground, vertices_max, tolerance, scratch, .. } = outlining;
-    let (extent, spill) = (source.extent(), &Spill::new(scratch).map_err(Error::writing(scratch))?);
-    let divide = |piece| {
-        let Some(runs) = source.read(piece)? else { return Ok(Divided::void()) };
-        let measure = ground.measure(&runs)?;
-        Ok(Divided::new(trace(runs, &measure, tolerance), piece, extent))
-    };
-    // A piece without data still finishes the patches that come up to it from above and from the left.
-    let is_wanted = |rect: Rect| {
-        let (top, left) = (rect.top.saturating_sub(1), rect.left.saturating_sub(1));
-        let (height, width) = ((rect.bottom() - top) as usize, (rect.right() - left) as usize);
-        source.may_have_data(Rect { top, left, height, width })
-    };
+    let (extent, spill) = (outlining.source.extent(), Some(&outlining.spill()?));
+    let divide = |piece| outlining.divide(piece);
     work.with_crew(|crew| {
-        let limits = Limits { patch: vertices_max, held: vertices_max.saturating_mul(LARGEST_PATCHES_HELD) };
-        let (mut joiner, mut batch) = (Joiner::new(extent, limits, tolerance.is_some(), spill), Batch::default());
         let mut tables = crew.queue(TABLES_PER_THREAD);
-        let mut send_if_over = |batch: &mut Batch, corner_count: usize| {
-            if batch.corner_count <= corner_count {
-                return Ok(());
+        let send = &mut |batch: Batch| tables.push(move || encode(batch.into_table(outlining, spill)?), &mut write);
+        let (mut whole, mut open) = (Stage::new(outlining, extent, spill), None::<(Rect, Stage)>);
+        let side = SQUARE_PIECES * work.piece_side;
+        // A square's last piece is taken while the first of the next are being read.
+        crew.for_each(outlining.source, outlining.pieces(extent, work.piece_side), &divide, |piece, divided| {
+            let square = rects::cell_around(piece.top, piece.left, (side, side), extent);
+            if let Some((last, stage)) = open.take_if(|(last, _)| *last != square) {
+                whole.take(last, stage.end(send)?, send)?;
             }
-            let batch = std::mem::take(batch);
-            tables.push(move || encode(batch.into_table(outlining, spill)?), &mut write)
-        };
-        crew.for_each(source, pieces(extent, work.piece_side, is_wanted), &divide, |piece, divided| {
-            let (inner, joined) = joiner.take(piece, divided).map_err(Error::writing(scratch))?;
-            batch.corner_count += inner.corners.len();
-            batch.inner.extend(Some(inner).filter(|inner| !inner.patches.is_empty()));
-            for patch in joined {
-                send_if_over(&mut batch, TABLE_CORNERS)?;
-                batch.corner_count += patch.corner_count;
-                batch.joined.push(patch);
-            }
-            send_if_over(&mut batch, TABLE_CORNERS)
+            let (_, stage) = open.get_or_insert_with(|| (square, Stage::new(outlining, square, spill)));
+            stage.take(piece, divided, send)
         })?;
-        joiner.end();
-        send_if_over(&mut batch, 0)?;
+        if let Some((last, stage)) = open {
+            whole.take(last, stage.end(send)?, send)?;
+        }
+        whole.end(send)?;
         tables.finish(&mut write)
     })
 }
 
+impl<'a> Outlining<'a> {
+    pub(crate) fn spill(self) -> Result<Spill, Error> {
+        Spill::new(self.scratch).map_err(Error::writing(self.scratch))
+    }
+
+    /// Those of this side in a part of the map. One without data still finishes the patches that come up to it from
+    /// above and from the left.
+    pub(crate) fn pieces(self, area: Rect, side: usize) -> impl Iterator<Item = Rect> + use<'a> {
+        pieces(area, side, move |rect| {
+            let (top, left) = (rect.top.saturating_sub(1), rect.left.saturating_sub(1));
+            let (height, width) = ((rect.bottom() - top) as usize, (rect.right() - left) as usize);
+            self.source.may_have_data(Rect { top, left, height, width })
+        })
+    }
+
+    pub(crate) fn divide(self, piece: Rect) -> Result<Divided, Error> {
+        let Some(runs) = self.source.read(piece)? else { return Ok(Divided::void()) };
+        let measure = self.ground.measure(&runs)?;
+        Ok(Divided::new(trace(runs, &measure, self.tolerance), piece, self.source.extent()))
+    }
+}
+
+impl<'a> Stage<'a> {
+    pub fn new(outlining: Outlining<'a>, area: Rect, spill: Option<&'a Spill>) -> Stage<'a> {
+        let Outlining { vertices_max, tolerance, scratch, .. } = outlining;
+        let limits = Limits { patch: vertices_max, held: vertices_max.saturating_mul(LARGEST_PATCHES_HELD) };
+        Stage { joiner: Joiner::new(area, limits, tolerance.is_some(), spill), batch: Batch::default(), scratch }
+    }
+
+    /// The memory that the corners of its unfinished patches take.
+    pub fn held_bytes(&self) -> usize {
+        self.joiner.held_count() * size_of::<Corner>()
+    }
+
+    pub fn take(&mut self, piece: Rect, divided: Divided, send: &mut SendBatch) -> Result<(), Error> {
+        let (inner, joined) = self.joiner.take(piece, divided).map_err(Error::writing(self.scratch))?;
+        self.batch.corner_count += inner.corners.len();
+        self.batch.inner.extend(Some(inner).filter(|inner| !inner.patches.is_empty()));
+        for patch in joined {
+            self.send_if_over(TABLE_CORNERS, send)?;
+            self.batch.corner_count += patch.corner_count;
+            self.batch.joined.push(patch);
+        }
+        self.send_if_over(TABLE_CORNERS, send)
+    }
+
+    /// Sends the last batch, and gives what is unfinished.
+    pub fn end(mut self, send: &mut SendBatch) -> Result<Divided, Error> {
+        self.send_if_over(0, send)?;
+        Ok(self.joiner.end())
+    }
+
+    fn send_if_over(&mut self, corner_count: usize, send: &mut SendBatch) -> Result<(), Error> {
+        if self.batch.corner_count > corner_count { send(std::mem::take(&mut self.batch)) } else { Ok(()) }
+    }
+}
+
 impl Batch {
-    fn into_table(self, outlining: Outlining, spill: &Spill) -> Result<Table, Error> {
+    pub fn into_table(self, outlining: Outlining, spill: Option<&Spill>) -> Result<Table, Error> {
         let (mut table, mut rings) = (Table::default(), Rings::new(outlining.tolerance.is_some()));
         table.wkb.reserve(self.corner_count * 20);
         for Inner { patches, corners } in self.inner {

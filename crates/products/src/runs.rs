@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use seamline_model::Rect;
 use seamline_raster::ClassMap;
+use serde::{Deserialize, Serialize};
 
 /// What a pixel is: a class's code, or for two maps the first one's code times 2^16 plus the second one's.
 pub type Key = u32;
@@ -12,7 +13,7 @@ pub type Key = u32;
 pub(crate) const NOTHING: Key = Key::MAX;
 
 /// Pixels of one row that have one key. Columns are counted from the piece's first.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Run {
     pub start: u16,
     pub end: u16,

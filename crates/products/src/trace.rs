@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use seamline_model::Rect;
+use serde::{Deserialize, Serialize};
 
 use crate::corners::Corner;
 use crate::ground::Measure;
@@ -10,7 +11,7 @@ use crate::runs::{Key, NOTHING, Run, Runs, overlaps};
 use crate::simplify::dropped_vertices;
 
 /// What is known of a set of pixels beside its shape.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Facts {
     pub key: Key,
     pub pixels: u64,
@@ -25,7 +26,7 @@ pub(crate) struct Fragment {
 }
 
 /// The sides of a piece.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Side {
     Top,
     Left,

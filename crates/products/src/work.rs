@@ -64,6 +64,25 @@ impl<'task> Crew<'_, 'task> {
         queue.finish(&mut take)
     }
 
+    /// Waits for what another thread sends, or for an interrupt. It gives `None` if that thread has ended.
+    pub fn wait_for<T>(&self, sent: &Receiver<T>) -> Result<Option<T>, Error> {
+        loop {
+            (self.work.check)()?;
+            match sent.recv_timeout(CHECK_EVERY) {
+                Err(RecvTimeoutError::Timeout) => {}
+                outcome => return Ok(outcome.ok()),
+            }
+        }
+    }
+
+    /// Starts a task whose result is not taken in any order.
+    pub fn spawn<T: Send + 'task>(&self, task: impl FnOnce() -> T + Send + 'task) -> Receiver<T> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        // Nobody listens once the work has failed.
+        self.scope.spawn_fifo(move |_| drop(sender.send(task())));
+        receiver
+    }
+
     /// A queue that has room for so many tasks for each thread.
     pub fn queue<T>(&self, per_thread: usize) -> Queue<'_, 'task, T> {
         Queue { crew: self, results: VecDeque::new(), room: per_thread * self.work.threads, checked: Instant::now() }
@@ -85,10 +104,7 @@ impl<'task, T: Send + 'task> Queue<'_, 'task, T> {
         task: impl FnOnce() -> Result<T, Error> + Send + 'task,
         take: &mut impl FnMut(T) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (sender, receiver) = mpsc::sync_channel(1);
-        // Nobody listens once the work has failed.
-        self.crew.scope.spawn_fifo(move |_| drop(sender.send(task())));
-        self.results.push_back(receiver);
+        self.results.push_back(self.crew.spawn(task));
         self.take_until(self.room, take)
     }
 
@@ -122,7 +138,7 @@ impl<'task, T: Send + 'task> Queue<'_, 'task, T> {
 /// The pieces of `extent` in Z-order, but for the squares of them that are not wanted.
 pub(crate) fn pieces(extent: Rect, side: usize, is_wanted: impl Fn(Rect) -> bool) -> impl Iterator<Item = Rect> {
     let whole = side * extent.height.max(extent.width).div_ceil(side).next_power_of_two();
-    let mut squares = vec![Rect { top: 0, left: 0, height: whole, width: whole }];
+    let mut squares = vec![Rect { height: whole, width: whole, ..extent }];
     std::iter::from_fn(move || {
         loop {
             let square = squares.pop()?;

@@ -145,6 +145,20 @@ impl Manifest {
         blobs.filter_map(|part| made.get(&part.at).cloned()).collect()
     }
 
+    /// Only what is needed to read some pixels. It has no blobs, if this process has made it.
+    pub(crate) fn around(&self, window: Rect) -> Manifest {
+        let (made, [height, width]) = (self.local.made.lock().unwrap(), self.square);
+        let is_needed = |Part { at: [top, left], .. }: &&Part| {
+            window.intersection(Rect { top: *top, left: *left, height, width }).is_some()
+        };
+        let inline = |part: &Part| match made.get(&part.at) {
+            Some(packed) => Part { at: part.at, content: Content::Inline(BASE64_STANDARD.encode(packed)) },
+            None => part.clone(),
+        };
+        let parts = self.parts.iter().filter(is_needed).map(inline).collect();
+        Manifest { window: Some(window), head: self.head.clone(), square: self.square, parts, local: Arc::default() }
+    }
+
     /// Says where this process gets the blobs that it has not made. That holds for all copies of this manifest.
     pub fn fetch_with(&self, fetch: FetchBlob) {
         *self.local.fetch.lock().unwrap() = Some(fetch);

@@ -29,7 +29,7 @@ pub fn copy<T: Copy>((from, source): (&[T], Rect), (to, target): (&mut [T], Rect
 }
 
 /// The cell of such a mesh that holds a pixel, as far as it lies within `extent`.
-pub(crate) fn cell_around(y: u64, x: u64, (height, width): (usize, usize), extent: Rect) -> Rect {
+pub fn cell_around(y: u64, x: u64, (height, width): (usize, usize), extent: Rect) -> Rect {
     let cell = Rect { top: y - y % height as u64, left: x - x % width as u64, height, width };
     cell.intersection(extent).expect("the pixel lies within the extent")
 }

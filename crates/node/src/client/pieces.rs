@@ -391,7 +391,7 @@ impl Place {
 impl Remote {
     /// The address and the threads of each node that is up: the one in use, and the others in random order. A client
     /// that comes through a tunnel may reach none by its own address, and then has the tunnel stand for them.
-    async fn painters(&self) -> Result<Vec<(String, usize)>, Error> {
+    pub(super) async fn painters(&self) -> Result<Vec<(String, usize)>, Error> {
         let (asked, members) =
             self.persist(async |node| Ok((node.to_owned(), self.nodes.members(node).await?))).await?;
         let mut up = Vec::from_iter(members.into_iter().filter(|it| it.up).map(|it| (it.address, it.threads as usize)));

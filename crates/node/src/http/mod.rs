@@ -9,6 +9,7 @@ mod jobs;
 mod metrics;
 mod openapi;
 mod page;
+mod polygons;
 mod queries;
 mod recovery;
 mod results;
@@ -91,6 +92,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(page::sketch))
         .routes(routes!(results::tiles))
         .routes(routes!(results::piece))
+        .routes(routes!(polygons::outline))
         .split_for_parts();
     let with_queries = queries::WithQueries::of(&operations);
     let description = Json(openapi::describe(operations));

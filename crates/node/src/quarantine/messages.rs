@@ -76,6 +76,7 @@ pub(super) enum Request {
     },
     Backdrop([u64; 2], u32),
     Traffic,
+    Outline(Json<Box<seamline_products::Order>>, Option<Reader>),
     SurveyFiles {
         reader: Option<Reader>,
         reads_manifests: bool,
@@ -104,6 +105,7 @@ pub(super) enum Answer {
     Confidence(Vec<f32>),
     Picture(Bytes),
     Traffic(Option<seamline_job::Traffic>),
+    Outlined(Result<Bytes, InputError>, seamline_job::Authors),
     Authors(seamline_job::Authors),
     Output(Json<Result<serde_json::Value, Fault>>),
 }

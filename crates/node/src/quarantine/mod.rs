@@ -31,6 +31,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use seamline_job::{Authors, Conditionals, Confidence, Measure, Spec};
 use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
+use seamline_products::Order;
 use seamline_protocol::Claim;
 
 pub use child::allow_quarantine;
@@ -110,6 +111,19 @@ impl Subject {
             .map_err(|setback| setback.of("looking at the input"))?
         {
             Answer::Authors(authors) => Ok(authors),
+            _ => unreachable!("each request has one kind of answer"),
+        }
+    }
+
+    /// See [`outline`](crate::submission::outline). Only a node of a cluster is asked for that.
+    pub fn outline(
+        &self,
+        order: Order,
+        reader: Option<Reader>,
+    ) -> Result<(Result<Bytes, InputError>, Authors), InputError> {
+        let request = || Request::Outline(Json(order.clone().into()), reader.clone());
+        match self.call(request).map_err(|setback| setback.of("outlining the map"))? {
+            Answer::Outlined(outcome, authors) => Ok((outcome, authors)),
             _ => unreachable!("each request has one kind of answer"),
         }
     }

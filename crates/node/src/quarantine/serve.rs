@@ -21,7 +21,7 @@ use crate::api::Error;
 use crate::machine::{self, Activity};
 use crate::pool::Pool;
 use crate::storage::{self, Fault};
-use crate::submission::{submission, survey_files};
+use crate::submission::{outline, submission, survey_files};
 
 /// How often the threads that serve calls are looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -140,6 +140,10 @@ impl Input {
             }
             Request::Piece(step) => Answer::Output(Json(self.store(step))),
             Request::Traffic => Answer::Traffic(self.spec()?.source.traffic()),
+            Request::Outline(Json(order), reader) => {
+                let (outcome, authors) = outline(&order, reader)?;
+                Answer::Outlined(outcome, authors)
+            }
             Request::SurveyFiles { reader, reads_manifests } => {
                 Answer::Authors(survey_files(&self.spec, reader, self.parent.clone(), reads_manifests)?)
             }

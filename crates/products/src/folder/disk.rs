@@ -1,6 +1,4 @@
-//! A folder of numbered files that appears whole or not at all.
-//!
-//! It is written under a hidden name beside its place, and then renamed. Its writer holds a lock on a file in it, by
+//! On a disk, the folder is written under a hidden name beside its place, and then renamed. Its writer holds a lock on a file in it, by
 //! which a later writer tells what a killed one has left.
 
 use std::fs::{self, File};
@@ -10,6 +8,7 @@ use std::path::{Path, PathBuf};
 use seamline_io::{OutputError, names};
 use tempfile::TempDir;
 
+use super::{is_part_name, part_name};
 use crate::error::Error;
 
 const DRAFT_PREFIX: &str = ".seamline-parquet-";
@@ -18,7 +17,7 @@ const LOCK: &str = "lock";
 const NEW: &str = "new";
 const OLD: &str = "old";
 
-pub(crate) struct NewFolder {
+pub(crate) struct OnDisk {
     /// As the user has named it.
     pub name: PathBuf,
     target: PathBuf,
@@ -27,17 +26,8 @@ pub(crate) struct NewFolder {
     _lock: File,
 }
 
-fn part_name(number: usize) -> String {
-    format!("part-{number:05}.parquet")
-}
-
-fn is_part_name(name: &str) -> bool {
-    let number = name.strip_prefix("part-").and_then(|rest| rest.strip_suffix(".parquet")?.parse().ok());
-    number.is_some_and(|number| part_name(number) == name)
-}
-
-impl NewFolder {
-    pub fn begin(name: &Path, overwrite: bool) -> Result<NewFolder, Error> {
+impl OnDisk {
+    pub fn begin(name: &Path, overwrite: bool) -> Result<OnDisk, Error> {
         let unusable =
             |error: io::Error| OutputError::Unusable(format!("{} cannot be written: {error}", name.display()));
         // A link is written through.
@@ -60,7 +50,7 @@ impl NewFolder {
             Ok((draft, lock))
         };
         let (draft, lock) = begin().map_err(unusable)?;
-        Ok(NewFolder { name: name.into(), target, overwrite, draft, _lock: lock })
+        Ok(OnDisk { name: name.into(), target, overwrite, draft, _lock: lock })
     }
 
     /// A folder on the same disk, for files that are not published.

@@ -69,7 +69,6 @@ def test_what_names_no_part_of_the_map_is_refused(mosaic):
     assert "give --update too" in rasters.refusal(*mosaic[:-3], "--changed", "pins")
 
 
-@pytest.mark.known_bug("T704", fails_with="touch the files that were edited")
 def test_a_change_that_is_left_out_beside_a_named_one_gets_advice_that_helps(mosaic):
     write_file(4, 98)
     process = jobs.run(*mosaic, "--changed", "3.tif")

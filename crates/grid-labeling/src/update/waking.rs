@@ -130,8 +130,9 @@ impl Updating {
         if hashes[0] != hashes[1] && !hashes.contains(&0) {
             let seamline_model::Rect { top, left, .. } = self.labeling.tiling().rect(tile);
             return Err(InputError::Invalid(format!(
-                "the input has changed near row {top}, column {left}, but no file's size or time shows that; \
-                 touch the files that were edited, or leave out --update"
+                "the input has changed near row {top}, column {left}, but no file's size or time shows that, \
+                 or --changed leaves it out; name that place too, or without --changed touch the files that were \
+                 edited, or leave out --update"
             )));
         }
         self.restore(tile, record, old, survey, Some(reach))

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use seamline_store::Tagged;
 
-use crate::state::Stamps;
+use crate::state::{Stamps, Version};
 
 /// The suffix of the sidecar in which GDAL looks for the names of classes.
 pub const AUXILIARY: &str = ".aux.xml";
@@ -69,6 +69,11 @@ pub(crate) fn stamps(files: &Files) -> Stamps {
         hasher.update(format!("{suffix}\0{size}\0{tag}\0").as_bytes());
     }
     Stamps { map: short(hasher.finalize()), sidecar: files.get(AUXILIARY).map(|file| file.tag.clone()) }
+}
+
+/// Whether they have the very bytes that were published as a version.
+pub(crate) fn are_as_written(files: &Files, version: &Version) -> bool {
+    !version.is_foreign && version.stamps.as_ref().is_some_and(|written| written.map == stamps(files).map)
 }
 
 pub(crate) fn short(hash: blake3::Hash) -> String {

@@ -28,6 +28,7 @@
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
 //! | `sharing` | Letting versions share pieces, without an edit of one reaching another |
+//! | `patching` | The same for a Zarr in a store, of which an update changes one chunk |
 //! | `authorship` | For whom the files that a job wants to read were published |
 //! | `versions` | Listing the versions, and bringing one back |
 //!
@@ -45,6 +46,7 @@ mod layout;
 mod log;
 mod objects;
 mod parent;
+mod patching;
 mod placing;
 mod removal;
 mod sharing;
@@ -62,6 +64,7 @@ pub use files::{AUXILIARY, Metadata};
 pub use group::Group;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
+pub use patching::Pack;
 pub use placing::Receipts;
 pub use seamline_store::hedge_writes;
 pub use state::{Area, Author, Folder, Position, Version};

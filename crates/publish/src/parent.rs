@@ -40,7 +40,12 @@ impl Log {
     /// Its last version, once its install has ended. `None` if there is none. That OUT shows it is for the caller to check.
     pub fn parent(&self) -> Result<Option<Parent>, OutputError> {
         let log = self.finish_install()?;
-        let Some(version) = log.current().cloned() else { return Ok(None) };
+        log.current().cloned().map(|version| log.with_parts(version)).transpose()
+    }
+
+    /// Lists the folders of one of its versions.
+    pub(crate) fn with_parts(&self, version: Version) -> Result<Parent, OutputError> {
+        let log = self.clone();
         let folders = Vec::from_iter(version.folders.iter().enumerate().filter(|(_, it)| it.area != Area::Originals));
         let listings = log.list(&Vec::from_iter(folders.iter().map(|it| it.1)), Detail::Sizes);
         let (mut parts, mut are_intact, mut has_sidecars) = ([BTreeMap::new(), BTreeMap::new()], [true; 2], false);
@@ -57,7 +62,7 @@ impl Log {
         }
         // Only a store gives tags with the sizes, so a difference calls for a closer look.
         let are_intact = are_intact.map(|is_intact| if is_intact { OnceLock::from(true) } else { OnceLock::new() });
-        Ok(Some(Parent { log, version, parts: parts.into(), are_intact: are_intact.into(), has_sidecars }))
+        Ok(Parent { log, version, parts: parts.into(), are_intact: are_intact.into(), has_sidecars })
     }
 
     /// The same for a reader of a map at any path or URL. It writes nothing, and gives `None` if an install is under way.
@@ -104,10 +109,7 @@ impl Parent {
         let Log { storage, tail, .. } = &self.log;
         let at_out = || {
             let found = storage.map(self.log.place(), Detail::Tags)?;
-            let is_written = |found: &Files| {
-                !self.version.is_foreign
-                    && self.version.stamps.as_ref().is_some_and(|it| it.map == files::stamps(found).map)
-            };
+            let is_written = |found: &Files| files::are_as_written(found, &self.version);
             if is_written(&found) {
                 return Ok(true);
             }
@@ -134,10 +136,15 @@ impl Parent {
         Ok(*known.get_or_init(|| folders.iter().zip(&listings).all(|(folder, found)| folder.is_intact(found))))
     }
 
-    /// The paths of the files in OUT, if that is a folder.
-    pub fn inner_files(&self) -> Result<Vec<String>, OutputError> {
-        let found = self.log.storage.map(self.log.place(), Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
-        Ok(files::essential(&found).filter_map(|(suffix, _)| Some(suffix.strip_prefix('/')?.to_owned())).collect())
+    /// The paths of the files in OUT, if that is a folder, and whether a [patch](crate::patching) could leave them there.
+    pub fn inner_files(&self) -> Result<(Vec<String>, bool), OutputError> {
+        let Log { storage, tail, .. } = &self.log;
+        let found = storage.map(self.log.place(), Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
+        let paths = files::essential(&found).filter_map(|(suffix, _)| Some(suffix.strip_prefix('/')?.to_owned()));
+        Ok((
+            paths.collect(),
+            storage.placing().is_some() && tail.placers.is_empty() && files::are_as_written(&found, &self.version),
+        ))
     }
 
     /// The names of its parts in an area.

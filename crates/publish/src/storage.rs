@@ -32,6 +32,9 @@ pub(crate) struct Plan {
     /// The chunks that have been [placed](crate::placing), by their suffixes at OUT.
     #[serde(default, skip_serializing_if = "Files::is_empty")]
     pub placed: Files,
+    /// Those that a [patch](crate::patching) leaves as they are. Any other version has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staying: Option<Files>,
     /// The other outputs that the commit publishes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub companions: Vec<Reference>,
@@ -108,6 +111,8 @@ pub(crate) struct Staging<'a> {
     pub placed: Placed,
     /// Whether any other writer has been allowed to place chunks since the last commit.
     pub has_late_placers: bool,
+    /// As in [`Contents`](crate::Contents).
+    pub is_patch: bool,
 }
 
 /// Why a storage cannot take a version safely.

@@ -11,6 +11,7 @@ use crate::draft::{Contents, Draft, Original, Part, Published, Terms, Writer};
 use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
+use crate::patching::{self, PACK_PREFIX, Pack};
 use crate::removal::Origin;
 use crate::sharing::Salvage;
 use crate::state::{Area, Author, DraftId, KeptId, Version};
@@ -146,15 +147,15 @@ impl Log {
         let contents = Contents {
             shared,
             parent: Some(self.tail.version()),
-            about: version.about,
+            about: version.about.clone(),
             is_provisional: version.is_provisional,
-            mark: version.mark,
+            mark: version.mark.clone(),
             ..Contents::default()
         };
         let publish = |contents: Contents| {
             // Only now, since it may have been edited while it was copied.
             let found = self.storage.map(&kept.place, Detail::Tags).map_err(|cause| self.failed(cause))?;
-            let (found, written) = (files::stamps(&found), version.stamps.unwrap_or_default());
+            let (found, written) = (files::stamps(&found), version.stamps.clone().unwrap_or_default());
             let original = Original {
                 place: kept.place.clone(),
                 is_foreign: version.is_foreign || found.map != written.map,
@@ -168,7 +169,11 @@ impl Log {
                 rebuilt = draft.rebuild(&kept.place, &spoilt)?;
                 found.remove("");
             }
+            let was_patched = patching::was_patched(&found);
             let mut contents = self.copy(&kept.place, found, &draft, contents)?;
+            if was_patched {
+                self.add_originals(&kept.place, &version, &draft, &mut contents)?;
+            }
             contents.parts.extend(rebuilt);
             Ok(contents)
         };
@@ -181,7 +186,8 @@ impl Log {
         let failed = |cause| self.failed(cause);
         // Of a Zarr in a store, a few files may have been set aside by themselves.
         let has_top = ["/.zgroup", "/.zarray", "/zarr.json"].iter().any(|top| found.contains_key(*top));
-        let is_a_fragment = matches!(map, Place::Url(_)) && layout.is_zarr() && !has_top;
+        let is_a_fragment =
+            matches!(map, Place::Url(_)) && layout.is_zarr() && !has_top && !patching::was_patched(found);
         if is_a_fragment || files::essential(found).all(|(suffix, _)| files::is_json(suffix)) {
             return Err(self.unusable(format_args!("{map} holds no whole map")));
         }
@@ -221,7 +227,7 @@ impl Log {
         // In a store, an empty object is the marker of a folder.
         let may_be_empty = |suffix: &str| matches!(map, Place::Path(_)) && zarr::array_of(suffix).is_none();
         for (suffix, file) in found.into_iter().filter(|(suffix, file)| file.size > 0 || may_be_empty(suffix)) {
-            let source = suffixed(map, &suffix);
+            let (source, suffix) = (suffixed(map, &suffix), patching::suffix_at_out(&suffix).to_owned());
             if files::is_json(&suffix) || suffix == AUXILIARY || files::COORDINATES.contains(&&*suffix) {
                 contents.metadata.insert(suffix, read(&source).map_err(failed)?);
                 continue;
@@ -254,5 +260,50 @@ impl Log {
         copied.into_iter().collect::<Result<(), _>>()?;
         contents.parts = large.into_iter().map(|(part, ..)| part).collect();
         Ok(contents)
+    }
+
+    /// Adds to the copy of a [patched](patching) version, which is kept at `map`, the chunks that had stayed at OUT.
+    fn add_originals(
+        &self,
+        map: &Place,
+        version: &Version,
+        draft: &Draft,
+        contents: &mut Contents,
+    ) -> Result<(), OutputError> {
+        let lost = || {
+            self.unusable(format_args!(
+                "{map} has only the files that an update has replaced, and the copies of the others are lost"
+            ))
+        };
+        let failed = |cause| self.failed(cause);
+        if self.incomplete(&version.folders).map_err(failed)?.is_some() {
+            return Err(lost());
+        }
+        let whole = self.with_parts(version.clone())?;
+        let packs = Vec::from_iter(whole.names(Area::Extras).filter(|name| name.starts_with(PACK_PREFIX)));
+        let with_slashes = contents.metadata.keys().filter(|array| zarr::has_slash(&contents.metadata, array));
+        let renamed = Vec::from_iter(with_slashes.map(|array| array.trim_end_matches(".zarray").to_owned()));
+        let restore = |name: &str| {
+            let content = whole.read_extras(&[name], u64::MAX)?.remove(0);
+            let mut parts = Vec::new();
+            for (path, chunk) in content.and_then(|content| Pack::decode(&content)).ok_or_else(lost)?.0 {
+                let path = zarr::name_at_out(&format!("/{path}"), &renamed).split_off(1);
+                let part = Part::Inner(path.clone());
+                if !contents.parts.contains(&part) {
+                    draft.make_room_for(&part)?;
+                    draft.put_chunk(path, chunk)?;
+                    parts.push(part);
+                }
+            }
+            Ok(parts)
+        };
+        let restored =
+            each(self.storage.width().min(FILES_AT_ONCE), &packs, |name| Ok(restore(name))).map_err(failed)?;
+        let restored = restored.into_iter().collect::<Result<Vec<_>, OutputError>>()?;
+        if restored.is_empty() {
+            return Err(lost());
+        }
+        contents.parts.extend(restored.concat());
+        Ok(())
     }
 }

@@ -26,6 +26,9 @@ const OVERHEAD_BYTES: u64 = 28 << 20;
 const PIECES_PER_THREAD: usize = 4;
 const LARGE_PIXELS: usize = 4096 * 4096;
 
+/// Each of so few pieces is worth its own look at the log, which takes four requests.
+const FEW_PIECES: usize = 128;
+
 /// A square of one of a draft's rasters. It names all that another machine needs in order to paint it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -151,7 +154,8 @@ impl Painter {
         Ok(move || {
             let mut draft = Draft::new(Log::unread(&layer.path)?, Terms::default());
             draft.resume(claim);
-            if !draft.is_open()? {
+            let has_many_pieces = output.waits_for_a_store() && output.product.piece_count() > FEW_PIECES;
+            if !if has_many_pieces { draft.was_lately_open() } else { draft.is_open() }? {
                 return Err(draft.log.unusable("its version has been committed"));
             }
             MapDraft::new(output, draft)?.piece_writer(rect)

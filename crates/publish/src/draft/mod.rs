@@ -3,6 +3,7 @@
 mod commit;
 mod owner;
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seamline_io::{Finished, OutputError};
+use seamline_io::{Finished, OutputError, PerProcess};
 use seamline_store::{Place, Tagged};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,9 @@ pub(crate) use commit::Proposal;
 /// How long the machines that were in the middle of a request to a store are given to end it, once their claim has been
 /// withdrawn. One that takes longer clears up after itself.
 const LATE_WRITES: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 500 });
+
+/// How often a process that stores many pieces looks whether they are still wanted.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// Whose files a writer may replace. A node writes with its own rights, so the storage cannot tell users apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +109,9 @@ pub struct Contents {
     pub shared: Vec<Folder>,
     /// The number of the version that it was made from. It then replaces no other.
     pub parent: Option<u64>,
+    /// Whether the parent's chunks stay, but for the one among its parts. See [`Parent::inner_files`](crate::Parent::inner_files).
+    #[serde(default)]
+    pub is_patch: bool,
     /// The kept version of which it is a copy.
     #[serde(skip)]
     pub original: Option<Original>,
@@ -330,6 +337,28 @@ impl Draft {
     /// Says whether its parts are still wanted. They are not once it is committed, and it fails if it never can be.
     pub fn is_open(&self) -> Result<bool, OutputError> {
         self.judge(&self.standing()?)
+    }
+
+    /// The same for one of very many parts. One look serves all who ask in this process within a moment.
+    pub fn was_lately_open(&self) -> Result<bool, OutputError> {
+        /// For each claim, when the last look began that found it open, and when the last of all began.
+        static LOOKS: PerProcess<HashMap<(String, String), [Instant; 2]>> = PerProcess::new(HashMap::new);
+        let (key, began) = ((self.log.place().to_string(), self.claim.key()), Instant::now());
+        {
+            let mut looks = LOOKS.lock().unwrap();
+            looks.retain(|_, [open, _]| began.saturating_duration_since(*open) < 2 * LOOK_EVERY);
+            match looks.get_mut(&key) {
+                Some([_, last]) if began.saturating_duration_since(*last) < LOOK_EVERY => return Ok(true),
+                Some([_, last]) => *last = began,
+                None => {}
+            }
+        }
+        let outcome = self.is_open();
+        match outcome {
+            Ok(true) => LOOKS.lock().unwrap().insert(key, [began; 2]),
+            _ => LOOKS.lock().unwrap().remove(&key),
+        };
+        outcome
     }
 
     pub(crate) fn judge(&self, standing: &Standing) -> Result<bool, OutputError> {

@@ -19,7 +19,7 @@ use crate::files::{self, AUXILIARY, Files};
 use crate::layout::{number_in, suffixed};
 use crate::state::{KeptId, Version};
 use crate::storage::{Installed, IsPending, Leftover, MANY, Plan, Step, Storage, both, each};
-use crate::zarr;
+use crate::{patching, zarr};
 
 /// How often one object is tried, if something else is written there each time or the store confirms no copy.
 pub(super) const TRIES: usize = 64;
@@ -111,7 +111,16 @@ impl Installer<'_> {
         if displaced != kept && self.has_met_an_edit()? {
             displaced.clone_from(&kept);
         }
+        for (suffix, file) in plan.staying.iter().flatten() {
+            displaced.insert(suffix.clone(), file.clone());
+            installed.insert(suffix.clone(), file.clone());
+        }
+        let kept = kept.into_iter().map(|(suffix, file)| (self.kept_suffix(&suffix), file)).collect();
         Ok(Installed { stamps: Some(files::stamps(&installed)), displaced, kept })
+    }
+
+    fn kept_suffix(&self, suffix: &str) -> String {
+        if self.plan.staying.is_some() { patching::kept_suffix(suffix) } else { suffix.into() }
     }
 
     /// Whether any installer of this version has had to set aside what the commit had not recorded.
@@ -135,7 +144,7 @@ impl Installer<'_> {
     /// Copies an object at OUT to a kept map, unless that has it. It gives the copy, if the object was still there.
     fn keep(&self, suffix: &str, mut size: u64, map: &Place) -> io::Result<Option<Tagged>> {
         let bucket = &self.objects.bucket;
-        let (object, kept) = (suffixed(&self.objects.layout.out, suffix), suffixed(map, suffix));
+        let (object, kept) = (suffixed(&self.objects.layout.out, suffix), suffixed(map, &self.kept_suffix(suffix)));
         for _ in 0..TRIES {
             if let Some(tag) = self.transfer((&object, size), &kept, None, Fence::Condition)? {
                 pulse::advance();

@@ -204,9 +204,9 @@ impl History {
 }
 
 /// Gives the numbers of processes, of those that were killed, of commits, and of the user's files.
-fn run(seed: u64, is_in_a_store: bool, has_updates: bool) -> [usize; 4] {
-    let mut random = Rng::with_seed(seed);
-    let name = if has_updates { "map.vrt" } else { random.choice(NAMES).unwrap() };
+fn run(seed: u64, is_in_a_store: bool, updated: Option<&str>) -> [usize; 4] {
+    let (mut random, has_updates) = (Rng::with_seed(seed), updated.is_some());
+    let name = updated.unwrap_or_else(|| random.choice(NAMES).unwrap());
     let habits = Habits {
         ignores_conditions_of_puts: false,
         ignores_conditions_of_copies: random.u8(..3) == 0,
@@ -282,8 +282,8 @@ pub fn seeds(count: u64) -> std::ops::Range<u64> {
     variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(count), |seed| seed..seed + 1)
 }
 
-fn run_many(count: u64, is_in_a_store: bool, has_updates: bool) {
-    let counts = each(4, seeds(count), |&seed| Ok(run(seed, is_in_a_store, has_updates))).unwrap();
+fn run_many(count: u64, is_in_a_store: bool, updated: Option<&str>) {
+    let counts = each(4, seeds(count), |&seed| Ok(run(seed, is_in_a_store, updated))).unwrap();
     let [processes, killed, commits, files] = [0, 1, 2, 3].map(|kind| counts.iter().map(|it| it[kind]).sum::<usize>());
     println!(
         "{} histories: {processes} processes, {killed} killed, {commits} commits, {files} files by hand",
@@ -293,23 +293,28 @@ fn run_many(count: u64, is_in_a_store: bool, has_updates: bool) {
 
 #[test]
 fn on_a_disk_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(400, false, false);
+    run_many(400, false, None);
 }
 
 #[test]
 fn in_a_store_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(400, true, false);
+    run_many(400, true, None);
 }
 
 #[test]
 fn with_shared_pieces_out_is_always_a_whole_version_and_nothing_is_lost() {
-    run_many(100, false, true);
-    run_many(200, true, true);
+    run_many(100, false, Some("map.vrt"));
+    run_many(200, true, Some("map.vrt"));
+}
+
+#[test]
+fn with_patches_out_is_always_a_whole_version_and_nothing_is_lost() {
+    run_many(200, true, Some("map.zarr"));
 }
 
 #[test]
 fn a_late_installer_removes_its_copies_though_others_lie_beside_them() {
     for seed in [958, 8956, 11644] {
-        run(seed, true, false);
+        run(seed, true, None);
     }
 }

@@ -1,4 +1,4 @@
-//! Generated histories of one person who updates a `.vrt`, edits its pieces in place, and brings versions back.
+//! Generated histories of one person who updates a `.vrt` or a `.zarr`, edits its files in place, and brings versions back.
 
 use std::collections::BTreeMap;
 
@@ -59,4 +59,50 @@ fn run(seed: u64) -> usize {
 #[test]
 fn no_edit_of_a_shared_piece_reaches_another_version_or_is_lost() {
     assert!(seeds(200).map(run).sum::<usize>() > 0);
+}
+
+/// Gives the number of restores of versions that a patch has replaced.
+fn run_with_patches(seed: u64) -> usize {
+    let mut random = Rng::with_seed(seed);
+    let site = Site::in_store("map.zarr", Server::new(Habits::default(), random.fork()));
+    let (mut last_shown, mut edits, mut restored) = (BTreeMap::<u64, Vec<String>>::new(), Vec::new(), 0);
+    site.publish(0);
+    for step in 0..24 {
+        let (log, mut texts) = (site.log(), shown(&site));
+        last_shown.insert(log.current().unwrap().number, texts.clone());
+        let (chunk, parent) = (random.usize(..texts.len()), log.parent().unwrap().unwrap());
+        match random.u8(..10) {
+            0 => drop(site.publish(2 * random.u64(..2))),
+            1..7 if parent.is_as_written().unwrap() => {
+                texts[chunk] = format!("step {step}");
+                maps::patch(&site.claim(), &parent, (&texts, chunk), 2 * random.u64(..2)).unwrap();
+                assert_eq!(shown(&site), texts);
+            }
+            7 => {
+                edits.retain(|earlier| *earlier != texts[chunk]);
+                edits.push(format!("by hand {step}"));
+                assert!(site.write(&site.views()[0][chunk], edits.last().unwrap(), true));
+            }
+            _ => {
+                let mut kept = log.versions().unwrap();
+                kept.retain(|it| matches!(it.kept, Kept::Previous | Kept::SetAside));
+                let Some(kept) = random.choice(&kept) else { continue };
+                restored += usize::from(site.read(&kept.place.join(".zgroup")).is_none());
+                log.restore(kept).unwrap();
+                assert_eq!(
+                    shown(&site),
+                    last_shown[&kept.version.as_ref().unwrap().number],
+                    "history {seed}, step {step}"
+                );
+            }
+        }
+        let all = site.texts_in(&site.out.parent());
+        assert!(edits.iter().all(|edit| all.contains(edit)), "history {seed} has lost an edit in step {step}");
+    }
+    restored
+}
+
+#[test]
+fn no_edit_of_a_chunk_that_has_stayed_reaches_another_version_or_is_lost() {
+    assert!(seeds(100).map(run_with_patches).sum::<usize>() > 0);
 }

@@ -121,6 +121,16 @@ impl Product {
         self.side_for(PIECES_ALONG).clamp(*PIECE_SIDES.start(), *PIECE_SIDES.end())
     }
 
+    /// How many [pieces](Product::pieces) it has room for.
+    pub fn piece_count(&self) -> usize {
+        self.height.div_ceil(self.piece_side()) * self.width.div_ceil(self.piece_side())
+    }
+
+    /// Whether its pieces are as large as any are.
+    pub(super) fn is_huge(&self) -> bool {
+        self.piece_side() == *PIECE_SIDES.end()
+    }
+
     fn side_for(&self, cuts: usize) -> usize {
         (self.height.max(self.width) / cuts).next_power_of_two()
     }
@@ -134,7 +144,7 @@ impl Product {
     pub fn pieces(&self) -> Vec<Rect> {
         let side = self.piece_side();
         let mut pieces: Vec<_> = rects::parts(self.extent(), side, side).collect();
-        pieces.sort_by_key(|piece| z_order(piece.top, piece.left));
+        pieces.sort_by_cached_key(|piece| z_order(piece.top, piece.left));
         pieces
     }
 

@@ -1,5 +1,7 @@
 //! A raster that we have published, read block by block as we wrote it, and its next version, in which only some blocks differ.
 
+mod chunks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -33,6 +35,8 @@ pub struct PublishedMap {
     parent: Option<Parent>,
     /// A Zarr's chunks, by the paths that a draft gives them.
     chunks: BTreeMap<String, Place>,
+    /// Whether the next version may leave those where they are, if they have originals.
+    can_be_patched: bool,
     open: Recent<(u64, u64), Slot>,
 }
 
@@ -90,20 +94,22 @@ impl Product {
 impl PublishedMap {
     /// The version must be of a raster like this output.
     pub fn new(output: Output, parent: Option<Parent>) -> Result<PublishedMap, OutputError> {
-        let mut chunks = BTreeMap::new();
+        let (mut chunks, mut can_be_patched) = (BTreeMap::new(), false);
         if let Some(parent) = parent.as_ref().filter(|_| output.format == Format::Zarr) {
             let array = format!("{}/", zarr::variable(output.product.content));
             let metadata = output.reading(|| output.place.join(&format!("{array}.zarray")).text())?;
             let metadata = metadata.and_then(|text| serde_json::from_slice::<serde_json::Value>(&text.bytes).ok());
             let separator = if metadata.is_some_and(|it| it["dimension_separator"] == "/") { '/' } else { '.' };
-            for path in parent.inner_files()? {
+            let paths;
+            (paths, can_be_patched) = parent.inner_files()?;
+            for path in paths {
                 let key = path.strip_prefix(&array).and_then(|key| key.split_once(separator));
                 if let Some((row, column)) = key.filter(|it| it.0.parse::<u64>().and(it.1.parse::<u64>()).is_ok()) {
                     chunks.insert(format!("{array}{row}.{column}"), output.place.join(&path));
                 }
             }
         }
-        Ok(PublishedMap { output, parent, chunks, open: Mutex::default() })
+        Ok(PublishedMap { output, parent, chunks, can_be_patched, open: Mutex::default() })
     }
 
     /// That of the squares which are decoded together.
@@ -142,9 +148,12 @@ impl PublishedMap {
     }
 
     fn chunk(&self, chunk: Rect) -> Result<Vec<u8>, OutputError> {
-        let place = self.chunks.get(&zarr::chunk_path(&self.output.product, (chunk.top, chunk.left)));
+        self.unpacked(self.stored_chunk(&zarr::chunk_path(&self.output.product, (chunk.top, chunk.left)))?)
+    }
+
+    fn stored_chunk(&self, path: &str) -> Result<Option<Bytes>, OutputError> {
         let read = |place: &Place| place.open()?.ok_or_else(|| place.changed()).and_then(|it| it.read(0..it.size()));
-        self.unpacked(self.output.reading(|| place.map(read).transpose())?)
+        self.output.reading(|| self.chunks.get(path).map(read).transpose())
     }
 
     /// The values of a block or a chunk that is stored like this, or was left out.
@@ -207,7 +216,7 @@ impl PublishedMap {
         let blocks = blocks_touching(edit.rects.iter().copied(), self.block_side());
         let mut contents = map.contents(vec![Part::File], provenance);
         if output.format == Format::Zarr {
-            return Ok(Contents { parts: self.revise_chunks(map, &blocks, edit)?, ..contents });
+            return self.revise_chunks(map, &blocks, edit, contents);
         }
         draft.make_room_for(&Part::File)?;
         if output.format == Format::Tiff {
@@ -243,21 +252,6 @@ impl PublishedMap {
 
     fn has_piece(&self, piece: Rect) -> bool {
         self.parent.as_ref().is_some_and(|parent| parent.find(Area::Pieces, &vrt::piece_name(piece)).is_some())
-    }
-
-    fn revise_chunks(&self, map: &MapDraft, blocks: &[Rect], edit: Edit) -> Result<Vec<Part>, OutputError> {
-        let (draft, product) = (&map.draft, &self.output.product);
-        draft.make_room_for(&Part::Inner(zarr::chunk_path(product, (0, 0))))?;
-        let own = side_by_side(blocks, edit.threads, |&block| {
-            let (mut values, path) = (self.chunk(block)?, zarr::chunk_path(product, (block.top, block.left)));
-            (edit.repaint)(block, &mut values)?;
-            draft.put_chunk(path.clone(), zarr::encode_chunk(&values, product).into()).map(|()| path)
-        })?;
-        let mut others = self.chunks.clone();
-        own.iter().for_each(|path| drop(others.remove(path)));
-        let others = Vec::from_iter(others.into_iter().map(|(path, place)| (Part::Inner(path), place)));
-        draft.carry_over(&others)?;
-        Ok(own.into_iter().map(Part::Inner).chain(others.into_iter().map(|(part, _)| part)).collect())
     }
 
     /// A COG with these blocks painted, and the overviews above them. All others keep their bytes.

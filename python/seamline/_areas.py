@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import math
 import os
+from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
+from . import _native
 from ._chunks import Array, Window
 from ._errors import BadInput
 from ._ground import library
@@ -158,6 +160,64 @@ def allocate(sizes: Array, points: int) -> Array:
     return counts
 
 
+def draw_ranks(source: Map, counts: Array, points: int, random: np.random.Generator) -> dict[int, Array]:
+    """Which of each class's pixels are drawn. A row of `counts` has a square's top and left, a code, and its pixels there."""
+    pixels = np.bincount(counts[:, 2], counts[:, 3], CODES).astype(np.int64)
+    strata = np.flatnonzero(pixels)
+    if not len(strata):
+        raise BadInput(f"{source.name} has no pixel with a class")
+    if points < (least := POINTS_MIN * len(strata)):
+        raise BadInput(f"{source.name} has {len(strata)} classes, which need at least {least} points")
+    drawn = zip(strata.tolist(), allocate(pixels[strata], points), strict=True)
+    return {code: random.choice(pixels[code], count, replace=False) for code, count in drawn}
+
+
+def placed(ranks: dict[int, Array], counts: Array) -> list[tuple[int, int, int, int]]:
+    """The square of each drawn pixel, its code, and its rank there. The squares are in Z-order, so any may stand for its parts."""
+    order = np.zeros(len(counts), np.uint64)
+    for bit in range(31):
+        order |= (counts[:, 0] >> bit & 1).astype(np.uint64) << np.uint64(2 * bit + 1)
+        order |= (counts[:, 1] >> bit & 1).astype(np.uint64) << np.uint64(2 * bit)
+    wanted: list[tuple[int, int, int, int]] = []
+    for code, drawn in ranks.items():
+        own = np.flatnonzero(counts[:, 2] == code)
+        tops, lefts, _, pixels = counts[own[np.argsort(order[own])]].astype(np.int64).T
+        ends = np.cumsum(pixels)
+        places = np.searchsorted(ends, drawn, side="right")
+        within = drawn - ends[places] + pixels[places]
+        wanted += zip(tops[places].tolist(), lefts[places].tolist(), [code] * len(drawn), within.tolist(), strict=True)
+    return wanted
+
+
+def from_the_record(pieces: Pieces, points: int, random: np.random.Generator) -> list[tuple[int, int, int, int]] | None:
+    """The pixels that a count of the whole map would give. It reads only the squares in which its record puts them."""
+    source, side = pieces.maps[0], pieces.side
+    record = np.frombuffer(_native.class_pixels(source.reader.name) or b"", np.uint32).reshape(-1, 6)
+    record = record[(record[:, 4] != 255) | source.is_255_a_class]
+    if not len(record) or (record[:, :2] % side).any():
+        return None
+    coarse = record[:, [0, 1, 4, 5]]
+    ranks = draw_ranks(source, coarse, points, random)
+    corners = np.uint64(record[:, 0]) << np.uint64(32) | record[:, 1]
+    is_drawn = np.isin(corners, np.array([top << 32 | left for top, left, _, _ in placed(ranks, coarse)], np.uint64))
+    parts = [
+        (row, column, top, left)
+        for top, left, height, width in np.unique(record[is_drawn, :4], axis=0).tolist()
+        for row in range(top, top + height, side)
+        for column in range(left, left + width, side)
+    ]
+    ring = np.array([(0, 0), (1, 0), (1, 1), (0, 1), (0, 0)], float) * side
+    zones = [(number, [(ring + (column, row)).tobytes()]) for number, (row, column, _, _) in enumerate(parts)]
+    fine, sums = [], Counter[tuple[int, ...]]()
+    for number, code, pixels, _ in pieces.engine.totals(None, zones):
+        fine.append((*parts[number][:2], code, pixels))
+        sums[(*parts[number][2:], code)] += pixels
+    # A tile is recorded in the square in which it begins, so tiles that straddle the squares may give other counts.
+    if sums != {(top, left, code): pixels for top, left, code, pixels in coarse[is_drawn].tolist()}:
+        return None
+    return placed(ranks, np.concatenate([coarse[~is_drawn], np.array(fine, np.uint32)]))
+
+
 def sample(
     labels: Place,
     output: Place,
@@ -178,22 +238,13 @@ def sample(
     source, random = Map(labels, legend), np.random.default_rng(seed)
     pieces, shapely = Pieces([source], threads, SAMPLE_SPAN), library("shapely")
     with new_layer(output, overwrite, source.ground.crs, "Point") as add:
-        tops, lefts, codes, counts = np.frombuffer(pieces.engine.counts(), np.uint32).reshape(-1, 4).T
-        pixels = np.bincount(codes, counts, CODES).astype(np.int64)
-        strata = np.flatnonzero(pixels)
-        if not len(strata):
-            raise BadInput(f"{source.name} has no pixel with a class")
-        if points < (least := POINTS_MIN * len(strata)):
-            raise BadInput(f"{source.name} has {len(strata)} classes, which need at least {least} points")
-        # A class's pixels are numbered piece by piece, and row by row within each.
-        wanted: list[tuple[int, int, int, int]] = []
-        for code, count in zip(strata.tolist(), allocate(pixels[strata], points), strict=True):
-            own = np.flatnonzero(codes == code)
-            own = own[np.lexsort([lefts[own], tops[own]])]
-            ranks, ends = random.choice(pixels[code], count, replace=False), np.cumsum(counts[own], dtype=np.int64)
-            places = np.searchsorted(ends, ranks, side="right")
-            ranks, own = ranks - ends[places] + counts[own[places]], own[places]
-            wanted += zip(tops[own].tolist(), lefts[own].tolist(), [code] * count, ranks.tolist(), strict=True)
+        wanted = from_the_record(pieces, points, random)
+        if wanted is None:
+            random, counts = (
+                np.random.default_rng(seed),
+                np.frombuffer(pieces.engine.counts(), np.uint32).reshape(-1, 4),
+            )
+            wanted = placed(draw_ranks(source, counts, points, random), counts)
         centres = np.array(pieces.engine.locate(sorted(wanted)))[:, ::-1] + 0.5
         x, y = source.ground.transform @ random.permutation(centres).T
         add(shapely.to_wkb(shapely.points(x, y)), {"class": np.full(len(x), None, object)})

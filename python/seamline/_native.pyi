@@ -10,7 +10,7 @@ _Tracing = tuple[object, Sequence[float], int, float | None]
 
 __all__ = [
     "Call", "Chunk", "Spares", "Cluster", "File", "Fleet", "Folder", "Loan", "NewFile", "Pieces", "Places", "Reader", "__version__",
-    "arguments_of", "array_axes", "array_coding", "array_georeference", "band_places", "class_counts", "classes", "covered_pixels", "crc32c", "create_credentials", "decompress", "georeference",
+    "arguments_of", "array_axes", "array_coding", "array_georeference", "band_places", "class_counts", "class_pixels", "classes", "covered_pixels", "crc32c", "create_credentials", "decompress", "georeference",
     "evaluate", "is_current", "main", "read_text", "run", "save_raster", "copy_with_sidecars", "read_legend", "written_dates",
 ]
 __version__: str
@@ -62,6 +62,7 @@ class Reader:
     def class_names(self) -> list[tuple[int, str]]: ...
     def read(self, top: int, left: int, height: int, width: int, once: bool = False) -> tuple[bytes, bytes]: ...
 
+def class_pixels(map: str) -> bytes | None: ...
 def class_counts(map: str, side_max: int) -> str: ...
 @final
 class Pieces:

@@ -68,7 +68,7 @@ mod _native {
         main,
         products::{Fleet, Pieces, covered_pixels},
         raster::{Folder, Reader, read_text},
-        results::{NewFile, class_counts, classes, evaluate, georeference, is_current, save_raster},
+        results::{NewFile, class_counts, class_pixels, classes, evaluate, georeference, is_current, save_raster},
         vectors::copy_with_sidecars,
     };
 

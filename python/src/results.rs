@@ -37,6 +37,23 @@ pub fn class_counts(python: Python<'_>, map: PathBuf, side_max: u64) -> PyResult
     Ok(serde_json::to_string(&squares).expect("it is JSON"))
 }
 
+/// The same for its smallest squares, which may be many. For each class in each it has six uint32: the square's first row and
+/// column, its height and its width, the code, and the pixels.
+#[pyfunction]
+pub fn class_pixels(python: Python<'_>, map: PathBuf) -> PyResult<Option<Bound<'_, pyo3::types::PyBytes>>> {
+    let squares = python.detach(|| seamline_job::class_counts(&map, 1)).map_err(raise)?;
+    Ok(squares.map(|squares| {
+        let mut rows = Vec::new();
+        for square in squares {
+            let seamline_model::Rect { top, left, height, width } = square.rect;
+            let row =
+                |code: u16, pixels| [top, left, height as u64, width as u64, code.into(), pixels].map(|it| it as u32);
+            rows.extend(square.classes.iter().map(|class| row(class.code, class.pixels)));
+        }
+        pyo3::types::PyBytes::new(python, bytemuck::cast_slice(&rows))
+    }))
+}
+
 /// The scores of `seamline evaluate`, as JSON.
 #[pyfunction]
 pub fn evaluate(

@@ -6,6 +6,7 @@ import random
 import re
 
 import numpy as np
+import pyogrio.raw
 import pytest
 import rasterio
 import zarr
@@ -13,6 +14,7 @@ from rasterio.windows import Window
 
 import jobs
 import rasters
+import seamline
 from seamline import _native
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -156,3 +158,17 @@ def test_an_update_of_one_chunk_in_a_store_leaves_the_others_and_every_version_c
         jobs.output_of(store.restore("map.zarr", version))
         np.testing.assert_equal(survey.labels(), expected)
     assert (edited[0] != second[0]).any() and (edited[STARTS[7]] != second[STARTS[7]]).any()
+
+
+def test_a_sample_from_the_record_is_that_of_a_whole_count(disk, tmp_path, monkeypatch):
+    def drawn(seed):
+        name = seamline.sample(disk.path / "map.vrt", tmp_path / "points.gpkg", points=12, seed=seed, overwrite=True)
+        return pyogrio.raw.read(name)[2].tolist()
+
+    Survey(tmp_path, disk, "map.vrt").run()
+    with monkeypatch.context() as patch:
+        patch.setattr("seamline._areas.from_the_record", lambda *_: None)
+        counted = [drawn(seed) for seed in range(2)]
+    insisting = lambda *arguments, real=seamline._areas.from_the_record: real(*arguments) or pytest.fail("no record")
+    monkeypatch.setattr("seamline._areas.from_the_record", insisting)
+    assert [drawn(seed) for seed in range(2)] == counted

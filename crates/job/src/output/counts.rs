@@ -56,7 +56,7 @@ fn recorded_counts(map: &Path, side_max: u64) -> Result<Option<Vec<SquareCounts>
         };
         SquareCounts { rect, classes: tally.classes().map(count).collect() }
     };
-    let Some(tallies) = tree.tallies(&version, side_max)? else { return Ok(None) };
-    let squares = tallies.into_iter().map(counts).filter(|square| !square.classes.is_empty());
+    let Some(tallies) = tree.tallies(&version, side_max, counts)? else { return Ok(None) };
+    let squares = tallies.into_iter().filter(|square| !square.classes.is_empty());
     Ok(version.is_shown_as_written()?.then(|| squares.collect()))
 }

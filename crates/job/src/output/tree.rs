@@ -242,11 +242,16 @@ impl Tree {
     }
 
     /// Those of squares with at most this side, or of the leaves if they are larger. `None` unless all are known.
-    pub fn tallies(mut self, version: &Parent, side_max: u64) -> Result<Option<Vec<(Rect, Tally)>>, OutputError> {
+    pub fn tallies<T>(
+        mut self,
+        version: &Parent,
+        side_max: u64,
+        condense: impl Fn((Rect, Tally)) -> T,
+    ) -> Result<Option<Vec<T>>, OutputError> {
         let is_sound = self.open(version, |tree, key| tree.side(key.level) > side_max)?;
         let with_square = |(key, entry): (&Key, &Entry)| {
             let (side, [top, left]) = (self.side(key.level) as usize, key.corner);
-            Rect { top, left, height: side, width: side }.intersection(self.extent).zip(entry.tally())
+            Rect { top, left, height: side, width: side }.intersection(self.extent).zip(entry.tally()).map(&condense)
         };
         Ok(if is_sound { self.frontier.iter().map(with_square).collect() } else { None })
     }

@@ -88,7 +88,7 @@ The frame of 8 terapixels was not run. A first job on 65,536 x 4,599,808 pixels,
 
 ## What is left
 
-1. **A `.zarr` still copies every chunk.** A store changes one name at a time, so several chunks can change together only by the switch of the separator, and that needs all chunks under the other names. The design that fits keeps both sets of names alive, with the parent in the set that is not shown. An update then writes its own chunks and those of the update before it, and switches. But the first publication must write every chunk twice, which is within 100 writes a gigapixel only with chunks of 8,192. The kept version would lie inside OUT, so the installer, the tombstones, placing and restores all change. To overwrite chunks in place instead would let readers see a mixture.
+1. **A `.zarr` copies every chunk,** unless [only one differs](one-chunk-where-it-lies.md). A store changes one name at a time, so several chunks can change together only by the switch of the separator, and that needs all chunks under the other names. The design that fits keeps both sets of names alive, with the parent in the set that is not shown. An update then writes its own chunks and those of the update before it, and switches. But the first publication must write every chunk twice, which is within 100 writes a gigapixel only with chunks of 8,192. The kept version would lie inside OUT, so the installer, the tombstones, placing and restores all change. To overwrite chunks in place instead would let readers see a mixture.
 2. **The map's own files are still listed,** pieces five times and leaves three times. That is 8 requests at 41 gigapixels, but about 1,000 for a country that has data everywhere. One listing of the pieces must stay, since an update refuses a map that was edited anywhere. The tree could name each file's folder, and the plan could hand its listing to the revision.
 3. **A country's `.vrt` is one index of 48 MB,** which every update writes and copies. Nested indexes could follow the tree.
 4. **One process still deals all pieces and holds all heads,** which are up to 3 kB each with 180 classes. Painters could be dealt whole nodes.

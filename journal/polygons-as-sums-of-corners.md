@@ -92,6 +92,8 @@ At 10 ns a pixel, 8 terapixels take 22 core-hours, or 0.006 cents a gigapixel.
 
 ## What is left
 
+The first two have been [built since](polygons-on-a-cluster.md), and `sample` now uses the index.
+
 - **`--cluster`.** A piece's task is already a pure function, and its rims are small. But a job's outputs pass through its log and its client, which a country's 2 TB of Parquet should not. Each node would have to take a large square, write that square's files to the store, and hand on only its unfinished patches. The rule for cutting a huge patch must then follow the squares, and the lattices must travel with the job.
 - **A folder in a store.** There is no rename there, so it needs the log of versions, with the files as its parts.
 - **`sample` and `--zones` do not use the index yet.** `sample` counts the whole map once, on all threads, and then reads only its points' pieces. To draw the same points with an index as without, it must number pixels in Z-order, and the index's squares must hold exactly their own pixels. Zones could take the counts of the squares that lie wholly inside them.

@@ -246,6 +246,9 @@ pub(crate) trait Placing {
     /// Sorts out the files at OUT, for a writer with this claim and these receipts.
     fn placed(&self, found: &Files, state: &State, writer: Option<(u64, &Files)>) -> io::Result<Placed>;
 
+    /// These files of OUT, but for the chunks that installers of earlier claims have left late where no reader looks.
+    fn without_strays(&self, found: Files, claim: Position) -> io::Result<Files>;
+
     /// Removes the chunks that have been placed under a claim.
     fn unplace(&self, claim: Position, leftover: Leftover) -> io::Result<()>;
 

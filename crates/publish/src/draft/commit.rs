@@ -119,9 +119,13 @@ impl Draft {
         let look = || both(storage.width(), || self.look_at_out(state), fence);
         let (stored, ((found, placed), ())) =
             both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
-        let shown = placed.hidden_from(found.clone());
+        let mut shown = placed.hidden_from(found.clone());
         self.check_replaceable(state, &shown, &contents.metadata, objection)?;
-        if contents.is_patch && !state.current.as_ref().is_some_and(|parent| files::are_as_written(&shown, parent)) {
+        let is_the_parent = |shown: &Files| state.current.as_ref().is_some_and(|it| files::are_as_written(shown, it));
+        if let Some(store) = storage.placing().filter(|_| contents.is_patch && !is_the_parent(&shown)) {
+            shown = store.without_strays(shown, self.id().claim).map_err(failed)?;
+        }
+        if contents.is_patch && !is_the_parent(&shown) {
             let why = "its files have changed while the update was written; run that again";
             return Err(failed(io::Error::new(io::ErrorKind::Interrupted, why)));
         }

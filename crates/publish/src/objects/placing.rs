@@ -76,6 +76,15 @@ impl Placing for Objects {
         Ok(placed)
     }
 
+    fn without_strays(&self, mut found: Files, claim: Position) -> io::Result<Files> {
+        let (unread, _) = self.unread(&found, files::essential(&found).map(|(suffix, _)| &**suffix).collect())?;
+        let if_earlier = |&suffix: &&str| {
+            Ok(self.signer(claim.log, suffix)?.filter(|&it| it < claim.number).map(|_| suffix.to_owned()))
+        };
+        each(self.width(), unread, if_earlier)?.into_iter().flatten().for_each(|stray| drop(found.remove(&stray)));
+        Ok(found)
+    }
+
     fn unplace(&self, claim: Position, leftover: Leftover) -> io::Result<()> {
         let found = self.map(&self.layout.out, Detail::Tags)?;
         let (unread, _) = self.unread(&found, files::essential(&found).map(|(suffix, _)| &**suffix).collect())?;

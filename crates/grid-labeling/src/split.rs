@@ -15,7 +15,7 @@ use seamline_model::{LABELS_MAX, Label};
 use serde::{Deserialize, Serialize};
 
 use crate::penalty::{VECTORS_MAX, Way};
-use crate::simd::{LANES, Word};
+use crate::simd::{LANES, Simd, Word, find};
 use crate::units::Units;
 
 /// A label, and the [code](value_of) of its value.
@@ -84,6 +84,8 @@ pub(crate) struct Coder<'a, W> {
     place: (usize, usize),
     recency: Recency,
     anchors: Vec<Anchor>,
+    /// For each label, all bits if it is one of those.
+    is_anchored: Vec<i32>,
     /// That of the last edge.
     pub vector: Vec<i32>,
 }
@@ -91,7 +93,15 @@ pub(crate) struct Coder<'a, W> {
 impl<'a, W: Word> Coder<'a, W> {
     pub fn new(units: &'a Units<W>, split: Split) -> Self {
         let (place, recency, anchors) = Default::default();
-        Coder { units, split, place, recency, anchors, vector: vec![0; units.labels] }
+        Coder {
+            units,
+            split,
+            place,
+            recency,
+            anchors,
+            is_anchored: vec![0; units.labels],
+            vector: vec![0; units.labels],
+        }
     }
 
     #[inline(always)]
@@ -103,30 +113,27 @@ impl<'a, W: Word> Coder<'a, W> {
     fn clear(&mut self) {
         if !self.anchors.is_empty() {
             self.vector.fill(0);
-            self.anchors.clear();
+            self.anchors.drain(..).for_each(|(label, _)| self.is_anchored[usize::from(label)] = 0);
         }
     }
 
     #[inline(always)]
     fn anchor(&mut self, (label, code): Anchor, strength: W) {
-        let cap = self.cap(strength);
+        let value = value_of(code, self.cap(strength));
         self.anchors.push((label, code));
-        if self.units.penalty.is_potts() {
-            self.vector[usize::from(label)] = value_of(code, cap);
-            return;
+        self.is_anchored[usize::from(label)] = -1;
+        if let Some(row) = self.units.penalty.row(Way::Forward, label) {
+            // Under a table that is no metric, one anchor could otherwise move another.
+            let (count, sign) = (self.vector.len(), if value <= 0 { 0 } else { -1 });
+            let (words, penalties, is_anchored) =
+                (&mut self.vector[..], &row.as_flattened()[..count], &self.is_anchored[..count]);
+            for i in 0..count {
+                // With all bits turned over, the greater of two words is the lesser.
+                let limit = (value ^ sign).wrapping_add((strength * penalties[i]).get() as i32);
+                words[i] = (words[i] & is_anchored[i]) | (((words[i] ^ sign).min(limit) ^ sign) & !is_anchored[i]);
+            }
         }
-        let mut charges = [[W::ZERO; LANES]; VECTORS_MAX];
-        self.units.penalty.charges(Way::Forward, strength, label, &mut charges[..self.units.vectors()]);
-        let (value, words) = (value_of(code, cap), self.vector.iter_mut().zip(charges.as_flattened()));
-        if value <= 0 {
-            words.for_each(|(word, charge)| *word = (*word).min(value.wrapping_add(charge.get() as i32)));
-        } else {
-            words.for_each(|(word, charge)| *word = (*word).max(value.wrapping_sub(charge.get() as i32)));
-        }
-        // Under a table that is no metric, one anchor may have moved another.
-        for &(label, code) in &self.anchors {
-            self.vector[usize::from(label)] = value_of(code, cap);
-        }
+        self.vector[usize::from(label)] = value;
     }
 
     #[inline(always)]
@@ -148,7 +155,7 @@ impl<'a, W: Word> Coder<'a, W> {
 
     /// Adds an edge, from `a` and `send(b)`. The bound may lose twice the `leeway` there.
     #[inline(always)]
-    pub fn write(&mut self, strength: W, own: &[W], sent: &[W], leeway: i32) {
+    pub fn write<S: Simd>(&mut self, strength: W, own: &[W], sent: &[W], leeway: i32) {
         let pairs = || own.iter().zip(sent).map(|(own, sent)| (own.get() as i32, sent.get() as i32));
         let least = |pick: fn((i32, i32)) -> i32| pairs().map(pick).fold(i32::MAX, i32::min);
         let (belief, least_own, least_sent) = (least(|(a, b)| a.wrapping_add(b)), least(|it| it.0), least(|it| it.1));
@@ -161,11 +168,11 @@ impl<'a, W: Word> Coder<'a, W> {
             let (up, down) = (best - least_own, belief - best - least_sent);
             let moved = ((if up > down { rounded(up) } else { -rounded(down) } * cap).div_euclid(sixteenths)) as i32;
             let limits = |moved: i32| [belief - best + moved - leeway, moved - best + leeway];
-            self.fit(strength, own, sent, limits(0), usize::MAX);
+            self.fit::<S>(strength, own, sent, limits(0), usize::MAX);
             if self.anchors.len() > 1 {
                 let plain = self.anchors.clone();
                 self.clear();
-                if !self.fit(strength, own, sent, limits(moved), plain.len() - 1) {
+                if !self.fit::<S>(strength, own, sent, limits(moved), plain.len() - 1) {
                     self.clear();
                     plain.into_iter().for_each(|anchor| self.anchor(anchor, strength));
                 }
@@ -183,27 +190,34 @@ impl<'a, W: Word> Coder<'a, W> {
     /// Anchors the label that is furthest out, until each lies from `low - sent` to `high + own`. Says whether so many
     /// anchors were enough.
     #[inline(always)]
-    fn fit(&mut self, strength: W, own: &[W], sent: &[W], [low, high]: [i32; 2], mut anchors_max: usize) -> bool {
+    fn fit<S: Simd>(
+        &mut self,
+        strength: W,
+        own: &[W],
+        sent: &[W],
+        [low, high]: [i32; 2],
+        mut anchors_max: usize,
+    ) -> bool {
         let range = |own: &W, sent: &W| (low.wrapping_sub(sent.get() as i32), high.wrapping_add(own.get() as i32));
-        let mut misses = [0; LABELS_MAX];
+        let mut misses = [[0u32; LANES]; VECTORS_MAX];
         loop {
             let mut worst = 0;
-            for (((miss, word), own), sent) in misses.iter_mut().zip(&self.vector).zip(own).zip(sent) {
+            for (((miss, word), own), sent) in misses.as_flattened_mut().iter_mut().zip(&self.vector).zip(own).zip(sent)
+            {
                 let (low, high) = range(own, sent);
-                *miss = low.wrapping_sub(*word).max(word.wrapping_sub(high));
+                *miss = low.wrapping_sub(*word).max(word.wrapping_sub(high)).max(0) as u32;
                 worst = worst.max(*miss);
             }
             if worst == 0 || self.anchors.len() >= anchors_max.min(own.len()) {
                 return worst == 0;
             }
             // Under Potts no anchor moves another label, so all that are out are anchored at once.
-            let misses = &misses[..own.len()];
             if !self.units.penalty.is_potts() {
-                let places = misses.iter().zip(0..).map(|(&miss, label)| if miss == worst { label } else { u32::MAX });
-                let label = places.fold(u32::MAX, u32::min) as usize;
+                let label = find::<S, u32>(&misses, worst);
                 self.anchor_within(label, range(&own[label], &sent[label]), strength);
                 continue;
             }
+            let misses = &misses.as_flattened()[..own.len()];
             let count = misses.iter().map(|&miss| u32::from(miss > 0)).sum::<u32>() as usize;
             if count > anchors_max {
                 return false;

@@ -168,7 +168,7 @@ impl<W: Word> Prover for TileSolver<W> {
             let [own, sent] = [own, sent].map(|message| &message.as_flattened()[..units.labels]);
             match earlier {
                 Some(_) => coder.read(strength),
-                None => coder.write(strength, own, sent, (leeway * f64::from(units.penalty.allowed_cap(strength).get())) as i32),
+                None => coder.write::<S>(strength, own, sent, (leeway * f64::from(units.penalty.allowed_cap(strength).get())) as i32),
             }
             let mut least = [i32::MAX; 2];
             for ((own, sent), &word) in own.iter().zip(sent).zip(&coder.vector) {

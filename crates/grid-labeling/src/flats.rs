@@ -119,7 +119,7 @@ impl Scale {
         let cap = u64::from(strength_max) * u64::from(penalty::allowed_span(grid.penalty()).max(1));
         let shift = cap.ilog2() as i32 - COST_BITS;
         Scale {
-            distances: Distances::new(grid),
+            distances: Distances::new(grid, units.isa),
             flows_max: Advice::flows_max(units.penalty.is_potts()),
             labels: units.labels,
             shift,

@@ -6,7 +6,7 @@
 
 use std::array::from_fn;
 
-use seamline_model::{Label, Side};
+use seamline_model::{Isa, Label, Side};
 
 use super::{Cells, Distances, FORBIDDEN_DISTANCE, Flows};
 
@@ -44,6 +44,7 @@ pub(super) struct Chains<'a, const L: usize> {
     nodes: Vec<Node<L>>,
     /// The distances from each lane of a second cell to those of the first, and the other way. `None` for Potts.
     table: Option<[Vec<[f32; L]>; 2]>,
+    isa: Isa,
 }
 
 #[inline(always)]
@@ -104,7 +105,7 @@ impl<'a, const L: usize> Chains<'a, L> {
             (0..cells.lanes()).map(row).collect()
         };
         let table = (!distances.is_potts()).then(|| [rows(false), rows(true)]);
-        Chains { cells, places, nodes, table }
+        Chains { cells, places, nodes, table, isa: distances.isa }
     }
 
     pub fn len(&self) -> usize {
@@ -145,8 +146,17 @@ impl<'a, const L: usize> Chains<'a, L> {
 
     /// Without a pace no share moves, and the messages then are exact for their chains.
     pub fn sweep(&mut self, pace: Option<Pace>) {
-        (0..self.len()).for_each(|number| self.step::<true>(number, pace));
-        (0..self.len()).rev().for_each(|number| self.step::<false>(number, pace));
+        self.isa.run(
+            #[inline(always)]
+            || {
+                for number in 0..self.len() {
+                    self.step::<true>(number, pace);
+                }
+                for number in (0..self.len()).rev() {
+                    self.step::<false>(number, pace);
+                }
+            },
+        );
     }
 
     /// The flow through the face to the right of a node or below it.

@@ -23,7 +23,7 @@ mod summary;
 
 use std::ops::Range;
 
-use seamline_model::{Grid, LABELS_MAX, Label, Side};
+use seamline_model::{Grid, Isa, LABELS_MAX, Label, Side};
 
 pub(crate) use advice::Advice;
 pub(crate) use flows::{Flows, PixelFlows};
@@ -62,10 +62,12 @@ pub(crate) struct Distances {
     labels: usize,
     /// `None` for Potts.
     table: Option<Vec<f32>>,
+    /// What messages are made with. No sum is reordered, so the bits are the same on all.
+    isa: Isa,
 }
 
 impl Distances {
-    pub fn new(grid: &dyn Grid) -> Distances {
+    pub fn new(grid: &dyn Grid, isa: Isa) -> Distances {
         let scaled = |table: &[u32]| {
             let (least, span) = (table.iter().copied().min().unwrap_or(0), crate::penalty::allowed_span(Some(table)));
             table
@@ -73,7 +75,7 @@ impl Distances {
                 .map(|&penalty| ((penalty - least) as f32 / span.max(1) as f32).min(FORBIDDEN_DISTANCE))
                 .collect()
         };
-        Distances { labels: grid.shape().labels, table: grid.penalty().map(scaled) }
+        Distances { labels: grid.shape().labels, table: grid.penalty().map(scaled), isa }
     }
 
     pub fn is_potts(&self) -> bool {

@@ -42,6 +42,8 @@ pub(crate) struct Start<'a, 'b> {
     /// Whether palettes keep apart the labels that tie in any part of a block, and not only in a flat one.
     pub counts_ties: bool,
     pub rim: Rim,
+    /// Whether it will probably be solved again, so that a rough labeling will do.
+    pub is_glance: bool,
 }
 
 /// A labeling of the inside. Energies are in the job's units.
@@ -116,7 +118,7 @@ impl<'a, W: Word> Interior<'a, W> {
         units: &'a Units<W>,
         rect: Rect,
         beyond: &'a [Option<Beyond<W>>; 4],
-        Start { labels, kept, counts_ties, rim }: Start<'a, '_>,
+        Start { labels, kept, counts_ties, rim, is_glance }: Start<'a, '_>,
     ) -> Result<Self, InputError> {
         let mut inside = Interior { grid, units, rect, beyond, counts_ties, input_hash: 0, kernel: Kernel::Neither };
         let Some(Wavefront { model, tolerance }) = &units.wavefront else {
@@ -136,7 +138,7 @@ impl<'a, W: Word> Interior<'a, W> {
             stride: units.vectors() * LANES,
         };
         let seams = beyond.each_ref().map(|beyond| beyond.as_ref().map(seam));
-        match Tile::open(model, planes, seams, wavefront::Start { labels, kept }) {
+        match Tile::open(model, planes, seams, wavefront::Start { labels, kept, is_glance }) {
             Some(tile) => {
                 inside.kernel =
                     Kernel::Pixels(Box::new(Pixels { tile, tolerance: *tolerance, bound: 0, charges: [0; 2] }))

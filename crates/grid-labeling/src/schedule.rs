@@ -137,7 +137,7 @@ impl Schedule {
                 band_rows: Some(3),
             },
             lift: Effort {
-                aim: 0.5,
+                aim: if is_lenient { 0.7 } else { 0.5 },
                 opening_sweeps: 6,
                 sweeps: 24,
                 is_thorough: true,

@@ -176,9 +176,11 @@ impl Situation<'_> {
         let Situation { standing, surroundings, .. } = self;
         // A tile that waits for advice is about to replace all that it has told.
         let is_waiting = matches!(standing.flat, Flat::Waiting { .. }) || surroundings.has_waiting_neighbour;
+        // In a large grid, a tile that only touches a flat area and has no debt gains too little from a second visit.
+        let is_content = self.schedule.lenient_rounds > 0 && !is_waiting && surroundings.own.debt(tolerance) <= 0;
         let action = if standing.visits == 0 {
             return Action::Visit;
-        } else if has_advice && standing.lifted_at.is_none() {
+        } else if has_advice && standing.lifted_at.is_none() && !is_content {
             Action::Lift
         } else if is_waiting || surroundings.shared.debt(tolerance) <= 0 || self.has_retired() {
             return Action::Sleep;

@@ -195,6 +195,16 @@ macro_rules! vectorised {
     }};
 }
 
+/// The same as [`prefetch`] for an address that is wanted within some hundred instructions, and so in the nearest cache.
+#[inline(always)]
+pub fn prefetch_near<T>(_place: *const T) {
+    // SAFETY: as for `prefetch`.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_place.cast());
+    }
+}
+
 /// Asks for the cache line of an address that will soon be read. It may be any address, valid or not.
 #[inline(always)]
 pub fn prefetch<T>(_place: *const T) {

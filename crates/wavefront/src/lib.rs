@@ -32,7 +32,7 @@
 //! | `model`, `table`, `layout`, `lanes` | What all tiles share, where a pixel lies, and the vectors |
 //! | `source`, `screening`, `cell`, `tile` | From the model's planes to cells, each with the labels that matter in it |
 //! | `tile::{opening, search, widening}` | Where to sweep and for how long, and which palettes are too narrow |
-//! | `message`, `tile::{sweep, look}` | TRW-S with momentum; a labeling from the flows, and where its gap lies |
+//! | `message`, `tile::{sweep, look, fetcher}` | TRW-S with momentum; a labeling from the flows, and where its gap lies |
 //! | [`moves`], `tile::labeling` | What improves a labeling, and its exact energy |
 //! | `tile::{proof, seams}` | The exact bound, and the messages to the seams |
 //! | `tile::{flat, flows, keep}` | Where labels tie; a start from a coarse solution, or from the last visit |

@@ -2,15 +2,15 @@
 //!
 //! First come the labels whose sum over some patch is the least, or nearly so. Then come those of thin lines and slivers.
 //! Noise lets any label win a pixel. What counts under smoothing is to come near the label that would otherwise be there,
-//! which sets the pixel's *bar*. A label's *claim* is the sum of what it stays below the bar and a margin. The weakest
-//! claims go into the rest, as far as an allowance goes. The choice only affects how tight the bound is, and a cell
+//! which sets the pixel's *bar*. A label's *claim* is the sum of what it stays below the bar and a margin. Of many
+//! claims, the weakest go into the rest, as far as an allowance goes. The choice only affects how tight the bound is, and a cell
 //! whose rest holds the bound back is *widened*: screened again, with a greater margin and a smaller allowance.
 
 use std::rc::Rc;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{u16x32, u32x16, u64x8};
-use seamline_model::planes::Limit;
+use seamline_model::planes::{Canvas, Limit, Slanted};
 use seamline_model::simd::Simd;
 use seamline_model::{LABELS_MAX, Label};
 
@@ -18,7 +18,7 @@ use crate::cell::{Few, Palette};
 use crate::lanes::{DEPTH, LANES, Narrow, Rows, Vector, Words, load, splat};
 use crate::layout::{GROUP_CELLS, Layout, Slant};
 use crate::model::Model;
-use crate::source::{Blocks, Canvas, Scale, by_cell};
+use crate::source::{Scale, by_cell, read_costs};
 use crate::table::Table;
 
 /// Until a cell has labels, the best label of each *patch* of so many rows and diagonals stands in for them.
@@ -29,6 +29,9 @@ const TIE_PART: u32 = 5;
 
 /// A label is named if it comes within this part of a weight of a patch's best.
 const NEAR_PART: u32 = 4;
+
+/// Any claim will do while a cell names fewer labels than this. To screen it again takes far longer than a plane does.
+const FEW_LABELS: usize = 10;
 
 /// A cell that is split names so many of the labels that could lie between a forbidden pair, besides one of each party.
 const BRIDGES: usize = 12;
@@ -63,9 +66,9 @@ impl Wish {
         model.table.as_ref().is_some_and(|table| table.has_clash(&self.named))
     }
 
-    /// At first only where labels tie. Elsewhere a margin would let noise give every label a claim.
+    /// At first it is small, except where labels tie. A greater one would let noise give every label a claim.
     fn margin(&self) -> i16 {
-        let eighths = 2 * i32::from(self.tied_patches >= 3) + 3 * i32::from(self.widenings.min(6));
+        let eighths = 1 + 2 * i32::from(self.tied_patches >= 3) + 4 * i32::from(self.widenings.min(6));
         (self.usual_weight * eighths / 8) as i16
     }
 
@@ -95,7 +98,7 @@ pub(crate) struct Contenders {
 
 impl Contenders {
     /// `limit` is `reach` in the form that the blocks take.
-    pub fn new(model: &Model, blocks: &Blocks<'_>, (reach, limit): (u16, &Limit), wishes: &[Option<Wish>]) -> Self {
+    pub fn new(model: &Model, blocks: &Slanted<'_>, (reach, limit): (u16, &Limit), wishes: &[Option<Wish>]) -> Self {
         let mut is_wished = [false; LABELS_MAX];
         wishes.iter().flatten().flat_map(|wish| &wish.named).for_each(|&label| is_wished[usize::from(label)] = true);
         let mut is_contender = is_wished;
@@ -104,7 +107,7 @@ impl Contenders {
     }
 
     /// Keeps only those that are in play, and adds one of each party. Any may have to lie between a forbidden pair.
-    pub fn for_bridges(mut self, table: &Table, blocks: &Blocks<'_>) -> Self {
+    pub fn for_bridges(mut self, table: &Table, blocks: &Slanted<'_>) -> Self {
         table.parties.iter().for_each(|&label| self.is_wished[usize::from(label)] = true);
         for (label, is_in_play) in blocks.in_play().into_iter().enumerate() {
             self.is_contender[label] = self.is_wished[label] || (self.is_contender[label] && is_in_play);
@@ -135,7 +138,7 @@ impl Screen {
     pub fn new() -> Screen {
         let rows = [Words::default(); LANES];
         Screen {
-            canvas: Canvas::new(),
+            canvas: Canvas::default(),
             labels: Vec::new(),
             places: [0; LABELS_MAX],
             costs: vec![rows],
@@ -158,7 +161,7 @@ impl Screen {
         &mut self,
         (model, scale): (&Model, Scale),
         (layout, slant): (Layout, Slant),
-        blocks: &Blocks<'_>,
+        blocks: &Slanted<'_>,
         Contenders { is_wished, is_contender, reach }: &Contenders,
     ) {
         let columns = Narrow::<S>::from_fn(S::proof(), |lane| lane as i16);
@@ -174,12 +177,7 @@ impl Screen {
                 self.costs.push([Words::default(); LANES]);
             }
             let rows = &mut self.costs[place];
-            blocks.read::<S>(
-                |block, out, stride| block.write(label as Label, out, stride),
-                scale.clip,
-                &mut self.canvas,
-                rows,
-            );
+            read_costs::<S>(|out| blocks.write(label as Label, &mut self.canvas, out), scale.clip, rows);
             let mut least = [splat::<S>(i16::MAX); 2];
             for row in 0..LANES {
                 least[row % 2] = least[row % 2].min(load::<S>(&rows[row]) | load::<S>(&self.beyond[row]));
@@ -190,12 +188,7 @@ impl Screen {
             }
         }
         let (labels, others) = (&self.labels, &mut self.costs[0]);
-        blocks.read::<S>(
-            |block, out, stride| block.write_rest(labels, out, stride),
-            scale.clip,
-            &mut self.canvas,
-            others,
-        );
+        read_costs::<S>(|out| blocks.write_rest(labels, &mut self.canvas, out), scale.clip, others);
     }
 
     /// Says whether there is only one. Most of a confident network's map is so.
@@ -309,8 +302,14 @@ impl Screen {
         });
         // Of labels that all tie, as in a blank, some are no better than others.
         let crowded = claims.len().checked_sub(wish.room() + 1).map_or(0, |first| claims[first] >> 8);
-        for &claim in claims[weak.count()..].iter().rev().take_while(|&claim| claim >> 8 > crowded) {
+        let (weak, strong) = claims.split_at(weak.count());
+        for &claim in strong.iter().rev().take_while(|&claim| claim >> 8 > crowded) {
             wish.name(claim as Label);
+        }
+        for &claim in weak.iter().rev() {
+            if wish.named.len() < FEW_LABELS {
+                wish.name(claim as Label);
+            }
         }
     }
 
@@ -379,19 +378,14 @@ impl Screen {
     pub fn split_rests<S: Simd>(
         &mut self,
         (model, scale): (&Model, Scale),
-        blocks: &Blocks<'_>,
+        blocks: &Slanted<'_>,
         palette: &Palette,
     ) -> Vec<Rows> {
         let mut rests = vec![[Words::ZERO; LANES]; palette.len() - palette.named.len()];
         for (plane, rows) in (palette.named.len()..).zip(&mut rests) {
             let others: Vec<Label> =
                 (0..=Label::MAX).take(model.labels).filter(|&it| palette.plane(it) != plane).collect();
-            blocks.read::<S>(
-                |block, out, stride| block.write_rest(&others, out, stride),
-                scale.clip,
-                &mut self.canvas,
-                rows,
-            );
+            read_costs::<S>(|out| blocks.write_rest(&others, &mut self.canvas, out), scale.clip, rows);
         }
         rests
     }

@@ -2,9 +2,9 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
-use seamline_model::planes::{Block, Costs, Limit, SIDE};
-use seamline_model::simd::Simd;
-use seamline_model::{LABELS_MAX, Planes, Side};
+use seamline_model::planes::SLANT;
+use seamline_model::simd::{Simd, prefetch};
+use seamline_model::{Planes, Side};
 
 use crate::lanes::{DEPTH, Diagonals, LANES, Narrow, Rows, Sum, Vector, Words, load, splat, store_diagonals};
 use crate::layout::{GROUP_CELLS, Layout, Slant};
@@ -22,9 +22,6 @@ const WEAKEST_PART: u32 = 32;
 
 /// Yet an edge keeps enough bits to charge this part of [`BAN_MAX`], or half of that.
 const BAN_CAPS_MAX: u32 = 16;
-
-/// The words in a row of a [`Canvas`]. A group's are the middle third.
-const PITCH: usize = 3 * LANES;
 
 /// How a tile's numbers become rough ones.
 #[derive(Clone, Copy)]
@@ -96,74 +93,13 @@ impl Weights {
     }
 }
 
-/// The blocks of the model that a group touches.
-pub(crate) struct Blocks<'a> {
-    /// Each with the place of its first pixel on a canvas.
-    blocks: Vec<(Block<'a>, usize)>,
-}
-
-/// Where blocks are written side by side, each row one word further on than the last.
-pub(crate) struct Canvas(Vec<u16>);
-
-impl Canvas {
-    pub fn new() -> Self {
-        Canvas(vec![0; (LANES + 1) * PITCH])
-    }
-
-    #[inline(always)]
-    fn row(&self, row: usize) -> &[u16] {
-        &self.0[row * PITCH + LANES..][..LANES]
-    }
-}
-
-impl<'a> Blocks<'a> {
-    /// Clears what they leave of the `canvas`, which lies beyond the tile and so costs nothing.
-    pub fn under(costs: &'a Costs<'a>, layout: Layout, slant: Slant, canvas: &mut Canvas) -> Self {
-        let mut blocks = Vec::with_capacity(8);
-        for row in layout.rows(slant).step_by(SIDE) {
-            let left = slant.left - row as isize;
-            let first = (left + 1 - SIDE as isize).max(0) as usize / SIDE;
-            let end = ((left + LANES as isize).clamp(0, layout.width as isize) as usize).div_ceil(SIDE);
-            for column in first..end {
-                let place = (row * PITCH + LANES + column * SIDE).wrapping_add_signed(-left);
-                blocks.push((costs.block((slant.top + row) / SIDE, column), place));
-            }
-        }
-        if slant.left < LANES as isize || slant.left as usize + LANES > layout.width || layout.rows(slant).len() < LANES
-        {
-            canvas.0.fill(0);
-        }
-        Blocks { blocks }
-    }
-
-    /// Marks all labels that cost less than `limit` somewhere, and perhaps others.
-    pub fn contenders(&self, limit: &Limit, is_contender: &mut [bool]) {
-        self.blocks.iter().for_each(|(block, _)| block.contenders(limit, is_contender));
-    }
-
-    /// Whether each label is in play in any of them.
-    pub fn in_play(&self) -> [bool; LABELS_MAX] {
-        let mut is_in_play = [false; LABELS_MAX];
-        self.blocks.iter().flat_map(|(block, _)| block.labels()).for_each(|&it| is_in_play[usize::from(it)] = true);
-        is_in_play
-    }
-
-    /// The costs that `write` gives for each block, lowered to `clip`.
-    #[inline(always)]
-    pub fn read<S: Simd>(
-        &self,
-        write: impl Fn(&Block<'_>, &mut [u16], usize),
-        clip: i16,
-        canvas: &mut Canvas,
-        rows: &mut Rows,
-    ) {
-        for (block, place) in &self.blocks {
-            write(block, &mut canvas.0[*place..], PITCH + 1);
-        }
-        for row in 0..LANES {
-            let costs = fearless_simd::u16x32::from_slice(S::proof(), canvas.row(row));
-            rows[row] = costs.min(clip as u16).cast_signed().stored();
-        }
+/// Has `write` give a group's costs, and lowers them to `clip`.
+#[inline(always)]
+pub(crate) fn read_costs<S: Simd>(write: impl FnOnce(&mut [u16]), clip: i16, rows: &mut Rows) {
+    const { assert!(SLANT == LANES) };
+    write(bytemuck::cast_slice_mut(rows));
+    for row in rows {
+        *row = load::<S>(row).cast_unsigned().min(clip as u16).cast_signed().stored();
     }
 }
 
@@ -216,12 +152,14 @@ fn narrowed<S: Simd>(words: &[u32], factor: u32, first: u32, bits: u32) -> Narro
 }
 
 /// Some bits of the weights on one side of a group's pixels, as for [`narrowed`]. Edges that leave the tile have none.
+/// Meanwhile it fetches those of the group that is read `next`, so many further on.
 #[inline(always)]
 pub(crate) fn read_weights<S: Simd>(
     (model, planes): (&Model, &Planes),
     (layout, slant): (Layout, Slant),
     side: Side,
     (first, bits): (u32, u32),
+    next: isize,
     rows: &mut Rows,
 ) {
     let (width, ahead) = (layout.width, usize::from(side.is_first()));
@@ -238,6 +176,10 @@ pub(crate) fn read_weights<S: Simd>(
     {
         let strengths = &strengths[top * stride + left as usize..];
         for row in 0..LANES {
+            let later = strengths.as_ptr().wrapping_add(row * (stride - 1)).wrapping_offset(next * LANES as isize);
+            [LANES / 4, 3 * LANES / 4]
+                .into_iter()
+                .for_each(|word| prefetch(later.wrapping_offset(word as isize + next * 8)));
             rows[row] = narrowed::<S>(&strengths[row * (stride - 1)..][..LANES], factor, first, bits).stored();
         }
         return;
@@ -272,7 +214,7 @@ pub(crate) fn read_group_weights<S: Simd>(
 ) {
     let mut rows = [Words::default(); LANES];
     for side in [Side::Left, Side::Top, Side::Bottom] {
-        read_weights::<S>((model, planes), (layout, slant), side, (scale.shift, 16), &mut rows);
+        read_weights::<S>((model, planes), (layout, slant), side, (scale.shift, 16), 1, &mut rows);
         for (cell, weights) in group.iter_mut().enumerate() {
             let words = match side {
                 Side::Left => &mut weights.across[..DEPTH],

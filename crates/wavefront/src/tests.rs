@@ -134,7 +134,11 @@ impl Case {
             let [multipliers, steering] = parts.each_ref().map(|parts| parts.iter().enumerate().map(word).collect());
             Some(Seam { multipliers, steering, stride: count })
         });
-        let start = before.map_or_else(Start::default, |it| Start { labels: Some(&it.labels), kept: &it.kept });
+        let start = before.map_or_else(Start::default, |it| Start {
+            labels: Some(&it.labels),
+            kept: &it.kept,
+            is_glance: false,
+        });
         // There is room for the first palettes, and perhaps for little more.
         let opened = Tile::open(&model, planes.clone(), seams.clone(), start).expect("any number of planes will do");
         model.planes_max = opened.plane_count().div_ceil(opened.all.len()) + self.sweeps as usize % 3 * 20;

@@ -22,7 +22,7 @@ pub(crate) type Few<T> = smallvec::SmallVec<[T; 16]>;
 type RowFlows = smallvec::SmallVec<[[i16; DEPTH]; 3]>;
 
 /// One diagonal of one plane.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 #[repr(C)]
 pub(crate) struct Slot {
     /// With the seams' multipliers.

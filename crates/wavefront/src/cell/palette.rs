@@ -17,15 +17,9 @@ const REST: Code = 1 << 8;
 /// See [`Palette::sources_in`].
 pub(crate) type Sources = smallvec::SmallVec<[u8; 24]>;
 
+/// What a sweep reads comes first.
+#[repr(C)]
 pub(crate) struct Palette {
-    /// In the order of their planes, with kin side by side. The planes of the rests follow.
-    pub named: Few<Label>,
-    /// The first label of each rest.
-    rests: Few<Label>,
-    /// For each plane.
-    pub codes: Few<Code>,
-    /// The plane after each group's last. A rest is a group of its own.
-    pub group_ends: Few<u16>,
     planes: usize,
     /// Whether it names labels of several groups, or has a table.
     pub is_tree: bool,
@@ -33,11 +27,19 @@ pub(crate) struct Palette {
     /// Whether no detour through a third plane is cheaper than a border between two. Only then is one flow enough for both
     /// ends of an edge.
     pub is_metric: bool,
+    pub ban: Ban,
+    /// In the order of their planes, with kin side by side. The planes of the rests follow.
+    pub named: Few<Label>,
+    /// The plane after each group's last. A rest is a group of its own.
+    pub group_ends: Few<u16>,
     /// If the model has a table, `[group][group]`: the least penalty between their labels.
     pub factors: Vec<Factor>,
-    pub ban: Ban,
     /// Then also for each rest, the least of its labels' [rows](Table::rough_row).
     pub rest_rows: Vec<i16>,
+    /// For each plane.
+    pub codes: Few<Code>,
+    /// The first label of each rest.
+    rests: Few<Label>,
     plane_of: [u8; LABELS_MAX],
 }
 

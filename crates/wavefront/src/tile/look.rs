@@ -9,7 +9,8 @@ use seamline_model::simd::Simd;
 use seamline_model::{Label, Side, vectorised};
 
 use super::Tile;
-use super::sweep::{Fetcher, Inbox};
+use super::fetcher::{COST_AND_FLOWS, Fetcher};
+use super::sweep::Inbox;
 use crate::cell::{Cell, Measures, Palette, Slot};
 use crate::lanes::{
     DEPTH, Diagonals, LANES, Narrow, Sum, Vector, Words, from_above, from_below, inlined, load, look_up, scaled, splat,
@@ -206,7 +207,7 @@ fn look<S: Simd, T: Charges, const ROUNDS: bool>(
     let (mut energy, mut bound, mut regret) = (Sum::<S>::new(), Sum::<S>::new(), Sum::<S>::new());
     let (mut labels, mut left, mut dearest) = ([Words::ZERO; DEPTH], load::<S>(&behind.left), zero);
     for diagonal in 0..DEPTH {
-        next.fetch_weights(diagonal);
+        next.begin::<true, COST_AND_FLOWS>(diagonal);
         let (slots, later) = cell.slots[diagonal * count..].split_at(count);
         let later = &(if diagonal + 1 < DEPTH { later } else { &inbox.ahead })[..count];
         let above = from_above(left, behind.above[diagonal]);
@@ -218,7 +219,7 @@ fn look<S: Simd, T: Charges, const ROUNDS: bool>(
         let mut label = if ROUNDS { splat(codes[0]) } else { load::<S>(&cell.labels[diagonal]) };
         let (mut cost, mut paid) = (load::<S>(&slots[0].cost), zero);
         for k in 0..count {
-            next.step_for_reading();
+            next.step::<COST_AND_FLOWS>();
             let flows = &later[k].messages;
             let inflow = load::<S>(&flows[0]) + notes[k].rims.lower::<S>(load(&flows[1]), diagonal);
             let (own, [across, down]) = (load::<S>(&slots[k].cost), &slots[k].messages);

@@ -1,5 +1,6 @@
 //! A tile in memory.
 
+mod fetcher;
 mod flat;
 mod flows;
 mod keep;
@@ -42,6 +43,8 @@ pub struct Start<'a> {
     pub labels: Option<&'a [Label]>,
     /// What the last visit [kept](Tile::keep).
     pub kept: &'a [u8],
+    /// Whether a rough labeling will probably do, so that its first sweeps may be few.
+    pub is_glance: bool,
 }
 
 /// A rectangle of a grid, with the multipliers on its seams held fixed.
@@ -140,7 +143,7 @@ impl<'a> Tile<'a> {
         let planes = tile.planes.clone();
         let costs = tile.rough_costs(&planes);
         if start.labels.is_none() && kept.is_empty() {
-            return tile.open_up(&costs, wishes).then_some(tile);
+            return tile.open_up(&costs, wishes, start.is_glance).then_some(tile);
         }
         let wishes = wishes.into_iter().enumerate().filter(|&(cell, _)| layout.has_pixels(cell)).collect();
         tile.screen(&costs, wishes, false).then_some(())?;

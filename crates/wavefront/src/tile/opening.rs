@@ -23,14 +23,15 @@ const WINDOW_PLANES: usize = 320;
 const RUN: u32 = 2;
 
 /// A cell has a second turn if it has more than its share of the gap, or one beside it has so many shares.
-const NEIGHBOURS_SHARES: i64 = 16;
+const NEIGHBOURS_SHARES: i64 = 64;
 
 /// So early, most of a gap wants sweeps and not labels. A cell is widened only for so many shares.
 const WIDENING_SHARES: i64 = 4;
 
 impl Tile<'_> {
     /// If there are `wishes`, one for each cell, those are screened on the way. It returns false if they need too many planes.
-    pub(crate) fn open_up(&mut self, costs: &Costs<'_>, mut wishes: Vec<Wish>) -> bool {
+    /// A glance has one sweep, and no second turn.
+    pub(crate) fn open_up(&mut self, costs: &Costs<'_>, mut wishes: Vec<Wish>, is_glance: bool) -> bool {
         let (layout, mut gaps) = (self.layout, vec![0; self.cells.len()]);
         let strips = layout.height.div_ceil(LANES);
         let high = WINDOW_STRIPS.min(strips);
@@ -52,7 +53,7 @@ impl Tile<'_> {
                 let wider = self.window(&band, &groups, 1);
                 let first = wider.iter().filter(|&&index| index / layout.columns() == band.start);
                 let above = first.filter_map(|&index| layout.beside(index, Side::Top));
-                self.settle(costs, &above.chain(wider.iter().copied()).collect::<Vec<_>>(), &mut gaps);
+                self.settle(costs, &above.chain(wider.iter().copied()).collect::<Vec<_>>(), &mut gaps, is_glance);
                 (planes, cells) = (own.iter().map(|&index| self.cells[index].palette.len()).sum(), own.len());
             }
         }
@@ -72,11 +73,14 @@ impl Tile<'_> {
     }
 
     /// A cell that names one label is swept only if it turns out to have a gap. `gaps` has a 0 for each cell, before and after.
-    fn settle(&mut self, costs: &Costs<'_>, window: &[usize], gaps: &mut [i64]) {
+    fn settle(&mut self, costs: &Costs<'_>, window: &[usize], gaps: &mut [i64], is_glance: bool) {
         let contested: Vec<usize> =
             window.iter().copied().filter(|&it| self.cells[it].palette.named.len() > 1).collect();
-        self.sweep(&contested, RUN);
+        self.sweep(&contested, if is_glance { 1 } else { RUN });
         self.round(window);
+        if is_glance {
+            return;
+        }
 
         let energy: i64 = window.iter().map(|&index| i64::from(self.cells[index].measures.energy)).sum();
         let each = (self.model.tolerance * energy as f64) as i64 / window.len() as i64;

@@ -2,16 +2,16 @@
 
 use std::rc::Rc;
 
-use seamline_model::planes::Costs;
-use seamline_model::simd::{Simd, prefetch};
+use seamline_model::planes::{Costs, Slanted};
+use seamline_model::simd::Simd;
 use seamline_model::{Label, Side, vectorised};
 
 use super::Tile;
 use crate::cell::{Cell, Few, Palette, Slot};
-use crate::lanes::{DEPTH, LANES, Rows, Vector, Words, load, splat, to_diagonals};
+use crate::lanes::{DEPTH, LANES, Rows, Vector, Words, load, to_diagonals};
 use crate::layout::GROUP_CELLS;
 use crate::screening::{Contenders, Screen, Wish, reach};
-use crate::source::{Blocks, read_group_weights, read_rows};
+use crate::source::{read_group_weights, read_rows};
 
 /// The wishes of those cells of a group that are being screened.
 type Wishes = [Option<Wish>; GROUP_CELLS];
@@ -26,7 +26,8 @@ impl Tile<'_> {
             wishes.peek().filter(|_| self.planes_in_use <= most).map(|(cell, _)| cell / GROUP_CELLS * GROUP_CELLS)
         {
             let mut group = [0, 1, 2, 3].map(|i| wishes.next_if(|&(cell, _)| cell == first + i).map(|(_, wish)| wish));
-            let blocks = Blocks::under(costs, self.layout, self.layout.slant(first), &mut self.screen.canvas);
+            let slant = self.layout.slant(first);
+            let blocks = Slanted::new(costs, (slant.top, slant.left), &mut self.screen.canvas);
             let contenders = self.contenders(costs, &blocks, &group);
             if let Some(label) = contenders.only(self.model)
                 && group.iter().flatten().all(|wish| !wish.needs_planes)
@@ -45,7 +46,7 @@ impl Tile<'_> {
         self.planes_in_use <= most
     }
 
-    fn contenders(&mut self, costs: &Costs<'_>, blocks: &Blocks<'_>, group: &Wishes) -> Contenders {
+    fn contenders(&mut self, costs: &Costs<'_>, blocks: &Slanted<'_>, group: &Wishes) -> Contenders {
         let wishes = || group.iter().flatten();
         let clashing = self.model.table.as_ref().filter(|_| wishes().any(|wish| wish.has_clash(self.model)));
         let reach = match clashing {
@@ -64,7 +65,7 @@ impl Tile<'_> {
     fn name_labels(
         &mut self,
         first: usize,
-        (blocks, contenders): (&Blocks<'_>, &Contenders),
+        (blocks, contenders): (&Slanted<'_>, &Contenders),
         group: &mut Wishes,
         is_labeled: bool,
     ) {
@@ -98,7 +99,7 @@ impl Tile<'_> {
     }
 
     /// A cell that comes to name a forbidden pair also names labels that may lie between the two.
-    fn name_bridges(&mut self, first: usize, (costs, blocks): (&Costs<'_>, &Blocks<'_>), group: &mut Wishes) {
+    fn name_bridges(&mut self, first: usize, (costs, blocks): (&Costs<'_>, &Slanted<'_>), group: &mut Wishes) {
         let model = self.model;
         let is_due = [0, 1, 2, 3].map(|i| {
             group[i].as_ref().is_some_and(|wish| wish.has_clash(model)) && !self.cells[first + i].palette.is_split
@@ -115,9 +116,8 @@ impl Tile<'_> {
     }
 
     /// Gives the cells of a group what their wishes name.
-    fn grant(&mut self, first: usize, blocks: &Blocks<'_>, group: Wishes, changed: &mut Vec<usize>) {
+    fn grant(&mut self, first: usize, blocks: &Slanted<'_>, group: Wishes, changed: &mut Vec<usize>) {
         let (model, mut palettes) = (self.model, [const { None }; GROUP_CELLS]);
-        let mut rooms = [const { Vec::new() }; GROUP_CELLS];
         for (i, mut wish) in group.into_iter().enumerate().filter_map(|(i, wish)| Some((i, wish?))) {
             if let &[label] = &wish.named[..]
                 && !wish.needs_planes
@@ -134,7 +134,6 @@ impl Tile<'_> {
                 (wish.widenings, wish.tied_patches, wish.usual_weight);
             if cell.is_bare() || wish.named.len() > cell.palette.named.len() {
                 let palette = self.palettes.naming(wish.named, model);
-                rooms[i] = Vec::<Slot>::with_capacity(DEPTH * palette.len());
                 palettes[i] = Some(palette);
                 changed.push(first + i);
             }
@@ -144,23 +143,19 @@ impl Tile<'_> {
         }
         let Tile { seams, scale, cells, screen, weights, planes_in_use, .. } = self;
         vectorised!(model.isa, S => {
-            let mut rest = [[Words::ZERO; LANES]];
-            screen.rest::<S>(&palettes, &mut rest[0]);
-            for (i, (palette, room)) in palettes.into_iter().zip(rooms).enumerate() {
-                let (Some(palette), cell) = (palette, &mut cells[first + i]) else { continue };
-                // Fresh memory is seldom in the cache, and stores would wait for their lines one by one.
-                for line in 0..room.capacity() * size_of::<Slot>() / size_of::<Words>() {
-                    prefetch(room.as_ptr().cast::<Words>().wrapping_add(line));
-                }
-                if cell.is_bare() {
-                    cell.weights = Rc::new(weights[i]);
-                }
-                *planes_in_use += palette.len() - cell.palette.len();
-                let rests = palette.is_split.then(#[inline(always)] || screen.split_rests::<S>((model, *scale), blocks, &palette));
-                cell.install::<S>((palette, room), i, screen, rests.as_deref().unwrap_or(&rest));
-                cell.join(seams, model.labels, *scale);
-            }
-        });
+                    let mut rest = [[Words::ZERO; LANES]];
+                    screen.rest::<S>(&palettes, &mut rest[0]);
+                    for (i, palette) in palettes.into_iter().enumerate() {
+                        let (Some(palette), cell) = (palette, &mut cells[first + i]) else { continue };
+                        if cell.is_bare() {
+                            cell.weights = Rc::new(weights[i]);
+                        }
+        *planes_in_use += palette.len() - cell.palette.len();
+                        let rests = palette.is_split.then(#[inline(always)] || screen.split_rests::<S>((model, *scale), blocks, &palette));
+                        cell.install::<S>(palette, i, screen, rests.as_deref().unwrap_or(&rest));
+                        cell.join(seams, model.labels, *scale);
+                    }
+                });
     }
 
     /// Gives a cell that has not been screened the one label that is its best everywhere.
@@ -194,26 +189,23 @@ impl Tile<'_> {
     }
 }
 
+/// By itself this becomes one `memset`, which does not wait for the old contents of fresh memory as stores do.
+#[inline(never)]
+fn blank_slots(count: usize) -> Vec<Slot> {
+    (0..count).map(|_| bytemuck::Zeroable::zeroed()).collect()
+}
+
 impl Cell {
     /// Gives it a palette that names all that the last one did, without the seams' multipliers. A label that leaves a
     /// rest keeps that rest's flows and costs no less, so the bound cannot fall. It is the `place`th cell of its group.
     #[inline(always)]
-    fn install<S: Simd>(
-        &mut self,
-        (palette, mut slots): (Rc<Palette>, Vec<Slot>),
-        place: usize,
-        screen: &Screen,
-        rests: &[Rows],
-    ) {
+    fn install<S: Simd>(&mut self, palette: Rc<Palette>, place: usize, screen: &Screen, rests: &[Rows]) {
         self.add_multipliers(-1);
         let (count, old) = (palette.len(), std::mem::replace(&mut self.palette, palette));
         let named = &self.palette.named;
         let rows = |plane: usize| named.get(plane).map_or_else(|| &rests[plane - named.len()], |&it| screen.costs(it));
         let befores: Few<usize> = self.palette.delegates().map(|label| old.plane(label)).collect();
-        let zero = splat::<S>(0).stored();
-        for _ in 0..DEPTH * count {
-            slots.push(Slot { cost: zero, messages: [zero; 2], share: zero, speed: zero });
-        }
+        let mut slots = blank_slots(DEPTH * count);
         for (plane, &before) in befores.iter().enumerate() {
             let costs = to_diagonals::<S>(rows(plane), place);
             for diagonal in 0..DEPTH {

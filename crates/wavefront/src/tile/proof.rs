@@ -13,7 +13,7 @@ use fearless_simd::prelude::*;
 use seamline_model::simd::Simd;
 use seamline_model::{Label, Planes, Side, vectorised};
 
-use super::sweep::Fetcher;
+use super::fetcher::{COST_AND_FLOWS, Fetcher};
 use super::{Score, Tile};
 use crate::cell::{Cell, Message, Rim, Slot, Stub, least_of};
 use crate::lanes::{
@@ -167,7 +167,7 @@ impl Fractions {
                 read_rows::<S, i16>(bytemuck::cast_slice(costs), place, 0, rows);
             }
             for (side, rows) in [Side::Left, Side::Top].into_iter().zip(&mut self.weights) {
-                read_weights::<S>((model, planes), place, side, (0, scale.shift), rows);
+                read_weights::<S>((model, planes), place, side, (0, scale.shift), -1, rows);
             }
         }
     }
@@ -303,7 +303,7 @@ impl Pass {
         // The high and the low halves of the constants.
         let mut sums = [i32x16::splat(S::proof(), 0); 2];
         for diagonal in (0..DEPTH).rev() {
-            next.fetch_weights(diagonal);
+            next.begin::<false, COST_AND_FLOWS>(diagonal);
             let slots = &slots[diagonal * count..][..count];
             let left = self.left.get_mut(diagonal * count..(diagonal + 1) * count).unwrap_or_default();
             let weights = [Wide::load(&self.weights[diagonal][0]), Wide::load(&self.weights[diagonal][1])];
@@ -312,7 +312,7 @@ impl Pass {
                 weights,
                 #[inline(always)]
                 |k, rims, ahead @ [right, below]| {
-                    next.step_for_reading();
+                    next.step::<COST_AND_FLOWS>();
                     rims.upwards[(diagonal + 1) % DEPTH] = below.0[0][0];
                     if let Some(flows) = flows.get_mut((diagonal + 1) * count + k) {
                         *flows = stored(ahead);

@@ -6,7 +6,7 @@
 //!     wake the cells that have the gap, and those around them
 //!     if sweeps gain little, make expansion moves where the gap is greatest
 //!     widen the palettes that hold the bound back
-//!     sweep each connected cluster of those that are awake, for longer in each turn
+//!     sweep each connected cluster of those that are awake, for longer once that gains little
 //!     round them anew, and take into the labeling what is better
 //! ```
 //!
@@ -58,7 +58,8 @@ struct Gaps {
 
 const CELL_PIXELS: u64 = (LANES * DEPTH) as u64;
 
-/// The sweeps of the first evaluation, and the most of any. Each has three quarters more than the last.
+/// The sweeps of the first evaluation, and the most of any. After one that has left most of the gap, the next has
+/// three quarters more.
 const RUNS: [u32; 2] = [3, 48];
 
 /// Expansion moves are made in this part of the cells. They take as long there as sixty sweeps.
@@ -85,12 +86,13 @@ impl Tile<'_> {
             labels.copy_from_slice(&self.shown);
         }
         if !self.is_opened {
-            self.open_up(costs, Vec::new());
+            self.open_up(costs, Vec::new(), false);
         }
         self.fuse(&mut labels, effort.cuts && !is_soft);
 
         // Cuts make an evaluation dear.
-        let (mut history, mut run, mut has_expanded) = (Vec::new(), RUNS[0] << u32::from(effort.cuts), false);
+        let (mut history, mut run, mut has_expanded) =
+            (Vec::new(), RUNS[0] << u32::from(effort.cuts && !is_soft), false);
         let mut gaps = self.gaps(&counts, effort);
         while gaps.total > gaps.aim {
             history.push(gaps.total);
@@ -114,7 +116,11 @@ impl Tile<'_> {
                 self.round(&cluster);
             }
             self.fuse(&mut labels, effort.cuts && !is_soft);
-            (gaps, run) = (self.gaps(&counts, effort), (run * 7 / 4).min(RUNS[1]));
+            let before = gaps.total;
+            gaps = self.gaps(&counts, effort);
+            if has_kept(&[before, gaps.total], if is_soft { 75 } else { 60 }) {
+                run = (run * 7 / 4).min(RUNS[1]);
+            }
         }
         self.repair(costs, &mut labels);
         Solved {

@@ -5,15 +5,15 @@
 //! while, but it needs a third of the sweeps, and crosses a flat area in about the square root of as many.
 
 use fearless_simd::prelude::*;
-use seamline_model::simd::{Simd, prefetch};
+use seamline_model::simd::Simd;
 use seamline_model::{Isa, Side, vectorised};
 
 use super::Tile;
+use super::fetcher::{Fetcher, WHOLE};
 use crate::cell::{Cell, Message, Slot, least_of};
 use crate::lanes::{DEPTH, LANES, Narrow, Vector, Words, dither, from_below, load, repeated, scaled, splat};
 use crate::layout::Spot;
 use crate::message::{Detours, Front, Note, Notes, stored};
-use crate::source::Weights;
 
 /// How shares move, in 2^-15: by a part of the difference between the two min-marginals, and a part of their last move.
 #[derive(Clone, Copy)]
@@ -194,51 +194,6 @@ fn awake_beside<'a>(cells: &'a [Cell], cell: &Cell, side: Side) -> Option<&'a Ce
     cell.linked(side).map(|other| &cells[other]).filter(|other| other.is_awake)
 }
 
-/// Brings a cell's slots and weights into the cache, a few for each call. Its addresses are only hints.
-#[derive(Clone, Copy)]
-pub(crate) struct Fetcher(*const Slot, *const Weights);
-
-impl Fetcher {
-    /// That of the cell which is `next` after the one at work. It asks at once for what tells where the one after that is.
-    #[inline(always)]
-    pub fn of(cells: &[Cell], index: usize, mut next: impl Iterator<Item = usize>) -> Fetcher {
-        let cell = &cells[next.next().filter(|&next| !cells[next].is_bare()).unwrap_or(index)];
-        let later = cells.as_ptr().wrapping_add(next.next().unwrap_or(index)).cast::<Words>();
-        for line in 0..std::mem::offset_of!(Cell, leftwards).div_ceil(size_of::<Words>()) {
-            prefetch(later.wrapping_add(line));
-        }
-        Fetcher(cell.slots.as_ptr(), &*cell.weights)
-    }
-
-    /// A part of the weights, for each of the diagonals.
-    #[inline(always)]
-    pub fn fetch_weights(&self, diagonal: usize) {
-        const LINES: usize = size_of::<Weights>() / size_of::<Words>() / DEPTH;
-        for line in 0..LINES {
-            prefetch(self.1.cast::<Words>().wrapping_add(LINES * diagonal + line));
-        }
-    }
-
-    #[inline(always)]
-    pub fn step(&mut self) {
-        self.fetch(size_of::<Slot>());
-    }
-
-    /// Only the cost and the flows.
-    #[inline(always)]
-    pub fn step_for_reading(&mut self) {
-        self.fetch(std::mem::offset_of!(Slot, share));
-    }
-
-    #[inline(always)]
-    fn fetch(&mut self, bytes: usize) {
-        for line in 0..bytes / size_of::<Words>() {
-            prefetch(self.0.cast::<Words>().wrapping_add(line));
-        }
-        self.0 = self.0.wrapping_add(1);
-    }
-}
-
 impl Tile<'_> {
     pub(crate) fn set_awake(&mut self, which: &[usize], is_awake: bool) {
         which.iter().for_each(|&index| self.cells[index].is_awake = is_awake);
@@ -384,12 +339,12 @@ fn forward_over<S: Simd, const IS_TREE: bool, const IS_FINE: bool>(
     for diagonal in 0..DEPTH {
         let [slots, later] = with_next(&mut cell.slots, ahead, diagonal);
         let pace = pace.vectors::<S>(diagonal);
-        next.fetch_weights(diagonal);
+        next.begin::<true, WHOLE>(diagonal);
         front.advance(
             [load(&cell.weights.across[diagonal + 1]), load(&cell.weights.below[diagonal])],
             #[inline(always)]
             |k, rims, [across, down]| {
-                next.step();
+                next.step::<WHOLE>();
                 let (behind, flows) = ([across, rims.upper(down, diagonal)], &later[k].messages);
                 let ahead = [load(&flows[0]), rims.lower(load(&flows[1]), diagonal)];
                 (slots[k].messages, rims.outgoing[(diagonal + DEPTH - 1) % DEPTH]) = (stored(behind), down[LANES - 1]);
@@ -418,32 +373,35 @@ fn backward_over<S: Simd, const IS_TREE: bool, const IS_FINE: bool>(
     for diagonal in (0..DEPTH).rev() {
         let [slots, later] = with_next(&mut cell.slots, &mut inbox.ahead[..count], diagonal);
         let pace = pace.vectors::<S>(diagonal);
-        next.fetch_weights(diagonal);
+        next.begin::<false, WHOLE>(diagonal);
         front.advance(
             [load(&cell.weights.across[diagonal]), load(&cell.weights.above[diagonal])],
             #[inline(always)]
             |k, rims, flows @ [across, down]| {
-                next.step();
+                next.step::<WHOLE>();
                 let behind = [across, rims.lower(down, diagonal)];
                 let ahead = [load(&slots[k].messages[0]), load(&slots[k].messages[1])];
-                (later[k].messages, rims.outgoing[(diagonal + 1) % DEPTH]) = (stored(flows), down[0]);
+                later[k].messages = stored(flows);
+                // To index the vector itself would have the compiler store it in eight pieces.
+                rims.outgoing[(diagonal + 1) % DEPTH] = later[k].messages[1].0[0];
                 relax::<S, IS_FINE>(&mut slots[k], behind, ahead, pace)
             },
         );
     }
+    let is_first_row = Narrow::<S>::from_fn(S::proof(), |lane| lane as i16).simd_eq(0);
     let (slots, upwards) = (&mut cell.slots[..count], &mut cell.upwards[..count]);
     front.finish(
         #[inline(always)]
         |k, rims, flows @ [_, down]| {
             let messages = &mut slots[k].messages;
-            *messages = match cell.leftwards.get(k) {
-                _ if is_awake[0] => stored(flows),
-                Some(flows) => *flows,
-                None => stored([-load::<S>(&messages[0]), -load::<S>(&messages[1])]),
+            let kept = match cell.leftwards.get(k) {
+                _ if is_awake[0] => flows,
+                Some(flows) => [load(&flows[0]), load(&flows[1])],
+                None => [-load::<S>(&messages[0]), -load::<S>(&messages[1])],
             };
-            messages[1].0[0] = down[0];
+            *messages = stored([kept[0], is_first_row.select(down, kept[1])]);
             if is_awake[1] {
-                (upwards[k], upwards[k][0]) = (rims.outgoing, down[0]);
+                (upwards[k], upwards[k][0]) = (rims.outgoing, messages[1].0[0]);
             }
         },
     );

@@ -32,6 +32,9 @@ const NEAR: f64 = 2.0;
 /// neighbours.
 const SETBACK: f64 = 0.1;
 
+/// A flat area that crosses so many edges of a tile's seams is probably wide, and the tile will have a lift.
+const WIDE_OPENING: usize = 64;
+
 /// Visits are [exhaustive](Effort::is_exhaustive) once the gap has stood still for so many.
 const EXHAUSTIVE_AFTER: u32 = 4;
 
@@ -146,8 +149,9 @@ impl<'a, W: Word> Task<'a, W> {
         let schedule = &self.solver.schedule;
         // In an update they are those of the parent, and stay unless better ones are found.
         let labels = decode_labels(&self.turn.record.output, self.rect);
-        let mut inside =
-            self.open(plan, Start { labels: labels.as_deref(), counts_ties: plan.is_open(), ..Start::default() })?;
+        let is_glance = plan.openings.iter().flatten().filter(|&&is_open| is_open).count() >= WIDE_OPENING;
+        let start = Start { labels: labels.as_deref(), counts_ties: plan.is_open(), is_glance, ..Start::default() };
+        let mut inside = self.open(plan, start)?;
         let blocks = FlatBlocks::new(self.rect, inside.flat_blocks());
         let is_wide = blocks.is_wide(schedule.wide_blocks);
         // More sweeps would be wasted on an area that is about to be solved on cells.

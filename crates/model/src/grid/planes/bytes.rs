@@ -32,8 +32,20 @@ pub(super) struct ByteCosts {
 /// The same for the best byte of each pixel of a block.
 #[repr(align(64))]
 pub(super) struct Tops {
+    bytes: Plane<u8>,
     digits: [Plane<u8>; 3],
     least: Plane<u8>,
+}
+
+impl Tops {
+    pub const BLANK: Tops = Tops { bytes: [0; AREA], digits: [[0; AREA]; 3], least: [0; AREA] };
+}
+
+/// What the bytes that are looked up mostly are. It only affects the time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mostly {
+    Small,
+    Large,
 }
 
 impl ByteLogits {
@@ -53,7 +65,7 @@ impl ByteLogits {
     pub fn of_plane<S: Simd>(&self, bytes: &Plane<u8>, least: Option<&Plane<u8>>, logits: &mut Plane<f32>) {
         let into = cast_slice_mut::<f32, u8>(logits).as_chunks_mut::<{ 4 * VECTOR }>().0;
         for (bytes, into) in bytes.as_chunks().0.iter().zip(into) {
-            let [a, b, c, d] = look_up(&self.digits, u8x64::load_array_ref(S::proof(), bytes));
+            let [a, b, c, d] = look_up(&self.digits, u8x64::load_array_ref(S::proof(), bytes), Mostly::Large);
             let (low, high) = (a.interleave(b), c.interleave(d));
             for ((low, high), into) in [(low.0, high.0), (low.1, high.1)].into_iter().zip(into.chunks_mut(2 * VECTOR)) {
                 let (first, second) = u16x32::from_bytes(low).interleave(u16x32::from_bytes(high));
@@ -104,18 +116,19 @@ impl ByteCosts {
 
     /// A byte below `held` is ruled out.
     #[inline(always)]
-    pub fn tops<S: Simd>(&self, top: &Plane<u8>, held: Option<&Plane<u8>>) -> Box<Tops> {
-        let mut tops = Box::new(Tops { digits: [[0; AREA]; 3], least: [0; AREA] });
-        held.inspect(|held| tops.least = **held);
+    pub fn write_tops<S: Simd>(&self, top: &Plane<u8>, held: Option<&Plane<u8>>, tops: &mut Tops) {
+        (tops.bytes, tops.least) = (*top, held.copied().unwrap_or([0; AREA]));
         for at in (0..AREA).step_by(VECTOR) {
             let best = u8x64::from_slice(S::proof(), &top[at..][..VECTOR]);
-            for (digits, found) in tops.digits.iter_mut().zip(look_up(&self.digits, best)) {
+            for (digits, found) in tops.digits.iter_mut().zip(look_up(&self.digits, best, Mostly::Large)) {
                 found.store_slice(&mut digits[at..][..VECTOR]);
             }
-            let ([least], held) = (look_up(std::array::from_ref(&self.least), best), &mut tops.least[at..][..VECTOR]);
-            least.max(u8x64::from_slice(S::proof(), held)).store_slice(held);
+            // The last is the greatest, and it is seldom above 0.
+            if self.least[usize::from(u8::MAX)] > 0 {
+                let [least] = look_up(std::array::from_ref(&self.least), best, Mostly::Large);
+                least.max(part::<S>(&tops.least, at)).store_slice(&mut tops.least[at..][..VECTOR]);
+            }
         }
-        tops
     }
 
     /// The rows of `costs` begin `stride` apart.
@@ -124,12 +137,15 @@ impl ByteCosts {
         let into = cast_slice_mut::<u16, u8>(costs);
         for at in (0..AREA).step_by(VECTOR) {
             let own = part::<S>(bytes, at);
-            let [rank, low, high] = look_up(&self.digits, own);
+            // The best byte costs nothing, and the others are mostly small.
+            let (is_best, zero) = (own.simd_eq(part::<S>(&tops.bytes, at)), u8x64::splat(S::proof(), 0));
+            let [rank, low, high] = look_up(&self.digits, is_best.select(zero, own), Mostly::Small);
             let (best_rank, best_low) = (part::<S>(&tops.digits[0], at), part::<S>(&tops.digits[1], at));
             let borrows = best_rank.simd_lt(rank);
             let borrows_again = best_low.simd_lt(low) | (borrows & best_low.simd_eq(low));
             let (low, high) = (best_low - low, part::<S>(&tops.digits[2], at) - high);
             let (low, high) = (borrows.select(low - 1, low), borrows_again.select(high - 1, high));
+            let (low, high) = (is_best.select(zero, low), is_best.select(zero, high));
             let (overflows, full) = (own.simd_lt(part::<S>(&tops.least, at)), u8x64::splat(S::proof(), u8::MAX));
             let (first, second) = overflows.select(full, low).interleave(overflows.select(full, high));
             let (first, second) = (first.split(), second.split());
@@ -145,7 +161,8 @@ impl ByteCosts {
 pub(super) fn translated<S: Simd>(table: &Digits, bytes: &Plane<u8>) -> Plane<u8> {
     let mut found = [0; AREA];
     for at in (0..AREA).step_by(VECTOR) {
-        look_up(std::array::from_ref(table), part::<S>(bytes, at))[0].store_slice(&mut found[at..][..VECTOR]);
+        look_up(std::array::from_ref(table), part::<S>(bytes, at), Mostly::Large)[0]
+            .store_slice(&mut found[at..][..VECTOR]);
     }
     found
 }
@@ -157,23 +174,37 @@ fn part<S: Simd>(bytes: &[u8; 256], at: usize) -> u8x64<S> {
 
 /// What each table has for each byte.
 #[inline(always)]
-fn look_up<S: Simd, const N: usize>(tables: &[Digits; N], bytes: u8x64<S>) -> [u8x64<S>; N] {
+fn look_up<S: Simd, const N: usize>(tables: &[Digits; N], bytes: u8x64<S>, mostly: Mostly) -> [u8x64<S>; N] {
     let mut found = [bytes; N];
     if S::LEVEL == Level::Avx512 {
         let (places, is_high) = (bytes & 127, bytes.simd_gt(127));
         for (found, table) in found.iter_mut().zip(tables) {
-            let low = part::<S>(table, 0).concat_swizzle_dyn(part::<S>(table, 64), places);
-            *found = is_high.select(part::<S>(table, 128).concat_swizzle_dyn(part::<S>(table, 192), places), low);
+            *found = part::<S>(table, 0).concat_swizzle_dyn(part::<S>(table, 64), places);
+        }
+        if mostly == Mostly::Large || is_high.any_true() {
+            for (found, table) in found.iter_mut().zip(tables) {
+                *found =
+                    is_high.select(part::<S>(table, 128).concat_swizzle_dyn(part::<S>(table, 192), places), *found);
+            }
         }
     } else if S::LEVEL == Level::Avx2 {
-        // A shuffle reaches only 16 entries, but most bytes of most planes are small.
-        let places = bytes & 15;
-        for first in (0..=bytes.reduce_max()).step_by(16) {
-            let is_reached = bytes.simd_ge(first);
+        // A shuffle reaches only 16 entries, so it goes through the tables from one end until no byte is left.
+        let (places, mut rows) = (bytes & 15, bytes & !15);
+        if mostly == Mostly::Large {
+            rows ^= !15;
+        }
+        let mut is_due = bytes.simd_eq(bytes);
+        for step in 0..16 {
+            let first = 16 * if mostly == Mostly::Large { 15 - step } else { step };
             for (found, table) in found.iter_mut().zip(tables) {
-                let entries = u8x64::block_splat(u8x16::from_slice(S::proof(), &table[first.into()..][..16]));
-                *found = is_reached.select(entries.swizzle_dyn_within_blocks(places), *found);
+                let entries = u8x64::block_splat(u8x16::from_slice(S::proof(), &table[first..][..16]));
+                *found = is_due.select(entries.swizzle_dyn_within_blocks(places), *found);
             }
+            is_due = rows.simd_ne(0);
+            if !is_due.any_true() {
+                break;
+            }
+            rows = rows.saturating_sub(u8x64::splat(S::proof(), 16));
         }
     } else {
         for (found, table) in found.iter_mut().zip(tables) {

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::ops::{Shl, Shr};
 
-use super::bytes::{ByteCosts, ByteLogits, Tops, translated};
+use super::bytes::{ByteCosts, Tops, translated};
 use super::logits::{Logits, least_allowed};
 use super::sheet::{AREA, Plane, SIDE, Stack, Value, raise};
 use super::{Scores, Values};
@@ -24,7 +24,7 @@ pub struct Costs<'a> {
     bits: i32,
     /// For 16 bits, as soon as they are asked for.
     of_bytes: OnceCell<ByteCosts>,
-    isa: Isa,
+    pub(super) isa: Isa,
 }
 
 /// Those of one block. Each method writes 16 rows of 16 words, whose first words are `stride` apart.
@@ -44,7 +44,6 @@ pub struct Limit {
 enum Stacked<'a> {
     Bytes {
         stack: Stack<'a, u8>,
-        logits: &'a ByteLogits,
         tops: OnceCell<Box<Tops>>,
         held: Option<Box<Plane<u8>>>,
     },
@@ -63,7 +62,8 @@ enum Stacked<'a> {
 
 /// The labels of which a plane has the least cost.
 #[derive(Clone, Copy)]
-enum Choice<'a> {
+pub(super) enum Choice<'a> {
+    Nothing,
     One(Label),
     AllBut(&'a [bool; LABELS_MAX]),
 }
@@ -97,6 +97,23 @@ impl<'a> Costs<'a> {
         Costs { scores, bits: scores.unit_bits() - shift, of_bytes: OnceCell::new(), isa }
     }
 
+    pub(super) fn extent(&self) -> Rect {
+        self.scores.extent()
+    }
+
+    /// If the values are bytes without terms.
+    pub(super) fn of_plain_bytes(&self) -> Option<&ByteCosts> {
+        let Values::Bytes(_, logits, _) = &self.scores.values else { return None };
+        let make = || vectorised!(self.isa, _S => ByteCosts::new(logits, power_of_two(self.bits)));
+        (!self.scores.has_terms()).then(|| self.of_bytes.get_or_init(make))
+    }
+
+    /// All labels but some, which it marks in `is_named`.
+    pub(super) fn all_but<'n>(&self, named: &[Label], is_named: &'n mut [bool; LABELS_MAX]) -> Choice<'n> {
+        let count = named.iter().filter(|&&label| !std::mem::replace(&mut is_named[usize::from(label)], true)).count();
+        if count < self.scores.labels { Choice::AllBut(is_named) } else { Choice::Nothing }
+    }
+
     /// So many words, for [`Block::contenders`].
     pub fn limit(&self, words: u16) -> Limit {
         let of_bytes = match &self.scores.values {
@@ -117,11 +134,11 @@ impl<'a> Costs<'a> {
                 let logits = Logits::of(self.scores, place).expect("words have no terms");
                 Stacked::Summed { logits, labels: OnceCell::new() }
             }
-            Values::Bytes(sheet, logits, _) => {
+            Values::Bytes(sheet, ..) => {
                 let stack = sheet.stack(row, column);
                 stack.prefetch();
                 let held = vectorised!(self.isa, _S => least_allowed(stack.held));
-                Stacked::Bytes { stack, logits, tops: OnceCell::new(), held }
+                Stacked::Bytes { stack, tops: OnceCell::new(), held }
             }
             Values::Floats(sheet, _) => {
                 let (stack, rest) = sheet.stack(row, column).split_rest(self.scores.labels);
@@ -203,14 +220,7 @@ impl Block<'_> {
 
     /// The least cost of all labels but some, which saturates if there are no others.
     pub fn write_rest(&self, named: &[Label], out: &mut [u16], stride: usize) {
-        let (mut is_named, mut count) = ([false; LABELS_MAX], 0);
-        for &label in named {
-            count += usize::from(!std::mem::replace(&mut is_named[usize::from(label)], true));
-        }
-        match count < self.costs.scores.labels {
-            true => self.write_narrow(Choice::AllBut(&is_named), out, stride),
-            false => copy_rows(&[u16::MAX; AREA], out, stride),
-        }
+        self.write_narrow(self.costs.all_but(named, &mut [false; LABELS_MAX]), out, stride);
     }
 
     /// The costs of any label in 32 bits.
@@ -254,15 +264,24 @@ impl Block<'_> {
         }
     }
 
-    fn write_narrow(&self, choice: Choice<'_>, out: &mut [u16], stride: usize) {
+    /// The planes of one that has [plain bytes](Costs::of_plain_bytes), and the least that each pixel allows.
+    #[inline(always)]
+    pub(super) fn bytes(&self) -> (&Stack<'_, u8>, Option<&Plane<u8>>) {
+        let Stacked::Bytes { stack, held, .. } = &self.values else { unreachable!("they are plain bytes") };
+        (stack, held.as_deref())
+    }
+
+    pub(super) fn write_narrow(&self, choice: Choice<'_>, out: &mut [u16], stride: usize) {
         let (bits, isa) = (self.costs.bits, self.costs.isa);
         match &self.values {
-            Stacked::Bytes { stack, tops, logits, held } => {
-                let table = self
-                    .costs
-                    .of_bytes
-                    .get_or_init(|| vectorised!(isa, _S => ByteCosts::new(logits, power_of_two(bits))));
-                let tops = tops.get_or_init(|| vectorised!(isa, S => table.tops::<S>(stack.top(), held.as_deref())));
+            _ if matches!(choice, Choice::Nothing) => copy_rows(&[u16::MAX; AREA], out, stride),
+            Stacked::Bytes { stack, tops, held } => {
+                let table = self.costs.of_plain_bytes().expect("a block with terms is summed");
+                let tops = tops.get_or_init(|| {
+                    let mut tops = Box::new(Tops::BLANK);
+                    vectorised!(isa, S => table.write_tops::<S>(stack.top(), held.as_deref(), &mut tops));
+                    tops
+                });
                 vectorised!(isa, S => table.of_plane::<S>(tops, self.chosen(stack, choice, &mut None), out, stride));
             }
             Stacked::Floats(stack, Some(rest)) => {
@@ -283,6 +302,7 @@ impl Block<'_> {
             Stacked::Summed { logits, .. } => vectorised!(isa, S => in_rows(out, stride, #[inline(always)] |costs| {
                 let mut own = [0.0; AREA];
                 match choice {
+                    Choice::Nothing => own.fill(f32::ABSENT),
                     Choice::One(label) => logits.plane::<S>(label, &mut own),
                     Choice::AllBut(is_named) => logits.best_but::<S>(is_named, &mut own),
                 }
@@ -293,13 +313,14 @@ impl Block<'_> {
 
     /// The greatest value of some labels. If that is no plane of the stack, it is made in `room`.
     #[inline(always)]
-    fn chosen<'p, T: Value>(
+    pub(super) fn chosen<'p, T: Value>(
         &self,
         stack: &Stack<'p, T>,
         choice: Choice<'_>,
         room: &'p mut Option<Plane<T>>,
     ) -> &'p Plane<T> {
         match choice {
+            Choice::Nothing => room.insert([T::ABSENT; AREA]),
             Choice::One(label) => stack.plane_of(label).unwrap_or_else(|| room.insert([T::ABSENT; AREA])),
             Choice::AllBut(is_named) => {
                 let (mut slots, mut count) = ([0; LABELS_MAX + 1], 0);
@@ -333,7 +354,7 @@ fn in_rows<W: Copy + Default>(out: &mut [W], stride: usize, make: impl FnOnce(&m
 }
 
 #[inline(always)]
-fn copy_rows<W: Copy>(plane: &Plane<W>, out: &mut [W], stride: usize) {
+pub(super) fn copy_rows<W: Copy>(plane: &Plane<W>, out: &mut [W], stride: usize) {
     for (y, row) in plane.as_chunks::<SIDE>().0.iter().enumerate() {
         out[y * stride..][..SIDE].copy_from_slice(row);
     }
@@ -416,7 +437,11 @@ pub(super) fn sum_of_floats(top: &Plane<f32>, own: &Plane<f32>, bits: i32) -> u6
             sums[i] += ((f64::from(top[i]) - f64::from(own[i])) * scale).ceil();
         }
     }
-    // Below 2^52 the sum is exact.
-    let sum: f64 = sums.iter().sum();
+    at_least(sums.iter().sum())
+}
+
+/// No less than what a block's whole costs add up to, from their sum in floats. Below 2^52 that is exact.
+#[inline(always)]
+pub(super) fn at_least(sum: f64) -> u64 {
     (if sum < NO_ROOM_FOR_FRACTIONS { sum } else { sum * (1.0 + power_of_two(-40)) }) as u64
 }

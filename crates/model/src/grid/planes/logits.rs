@@ -3,6 +3,9 @@
 
 use std::sync::OnceLock;
 
+use fearless_simd::prelude::*;
+use fearless_simd::u8x64;
+
 use super::bytes::ByteLogits;
 use super::sheet::{AREA, Mask, NO_PIXELS, Plane, SIDE, Stack, Value, chosen, flags_of, mask_of, raise};
 use super::terms::Biases;
@@ -291,17 +294,39 @@ impl<'a> Logits<'a> {
         }
     }
 
-    /// Whether it is plain that each pixel has its best label. See [`Logits::of_labels`].
+    /// Gives `visit` each pixel whose label is not its best, with the logits of both. Those are few, except with terms or
+    /// among floats, where it may do nothing and return false. The rows of labels begin `stride` apart.
     #[inline(always)]
-    pub fn are_best(&self, labels: &[Label], stride: usize) -> bool {
-        #[inline(always)]
-        fn are_top<T: Value>(stack: &Stack<'_, T>, own: &Plane<T>) -> bool {
-            own.iter().zip(stack.top()).fold(true, |all, (own, top)| all & (own == top))
-        }
+    pub fn each_overruled<S: Simd>(
+        &self,
+        labels: &[Label],
+        stride: usize,
+        mut visit: impl FnMut(usize, f32, f32),
+    ) -> bool {
         match &self.source {
             _ if self.added.is_some() => false,
-            Source::Bytes(stack, ..) => are_top(stack, &chosen(stack, self.place, labels, stride)),
-            Source::Floats(stack, _) => are_top(stack, &chosen(stack, self.place, labels, stride)),
+            Source::Bytes(stack, table, least) => {
+                let (own, top, logits) = (chosen(stack, self.place, labels, stride), stack.top(), table.logits());
+                for first in (0..AREA).step_by(64) {
+                    let [owns, tops] = [&own, top].map(
+                        #[inline(always)]
+                        |plane| u8x64::from_slice(S::proof(), &plane[first..][..64]),
+                    );
+                    let mut places = owns.simd_ne(tops).to_bitmask();
+                    while places != 0 {
+                        let pixel = first + places.trailing_zeros() as usize % 64;
+                        let is_ruled_out = least.as_ref().is_some_and(|least| own[pixel] < least[pixel]);
+                        let logit = if is_ruled_out { f32::ABSENT } else { logits[usize::from(own[pixel])] };
+                        visit(pixel, logits[usize::from(top[pixel])], logit);
+                        places &= places - 1;
+                    }
+                }
+                true
+            }
+            Source::Floats(stack, _) => {
+                let own = chosen(stack, self.place, labels, stride);
+                own.iter().zip(stack.top()).fold(true, |all, (own, top)| all & (own == top))
+            }
         }
     }
 

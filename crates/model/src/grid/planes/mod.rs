@@ -25,6 +25,7 @@ mod dense;
 mod logits;
 mod runs;
 mod sheet;
+mod slanted;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -41,7 +42,7 @@ use super::{Grid, InputError, Label, Patch, Rect, Remainders, SCORE_SHIFT_MAX, S
 use crate::simd::Isa;
 use crate::vectorised;
 pub use costs::{Block, Costs, Limit};
-use costs::{ceiling_of_words, of_floats, of_words, sum_of_floats};
+use costs::{at_least, ceiling_of_words, of_floats, of_words, sum_of_floats};
 pub use dense::exact_costs;
 use logits::Logits;
 use sheet::chosen;
@@ -49,6 +50,7 @@ pub use sheet::{
     AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Sheet, Stack, Value, blocks_of, flags_of, flags_of_byte, holes_of,
     raise, square,
 };
+pub use slanted::{Canvas, SLANT, Slanted};
 pub use terms::Biases;
 use terms::Terms;
 pub use transpose::transpose;
@@ -269,11 +271,20 @@ impl Planes {
     /// They lie as the labels do, and must be 0 beforehand.
     pub fn cost_with_low_bits(&self, labels: &[Label], stride: usize, mut low_bits: Option<&mut [u16]>) -> u64 {
         let (Scores { values, score_shift, isa, .. }, bits) = (&self.scores, self.scores.unit_bits());
-        let (mut sum, mut top, mut own) = (0u64, [0.0; AREA], [0.0; AREA]);
+        let (mut sum, mut top, mut own, scale) = (0u64, [0.0; AREA], [0.0; AREA], super::power_of_two(bits));
         vectorised!(*isa, S => match values {
             Values::Bytes(..) | Values::Floats(..) => for place in blocks_of(values.extent().height, values.extent().width) {
                 let logits = Logits::of(&self.scores, place).expect("they are no words");
-                if logits.are_best(labels, stride) {
+                let mut of_block = 0.0;
+                let is_done = logits.each_overruled::<S>(labels, stride, #[inline(always)] |pixel, top, own| {
+                    let units = (f64::from(top) - f64::from(own)) * scale;
+                    of_block += units.ceil();
+                    if let Some(out) = &mut low_bits {
+                        out[(place.top as usize + pixel / SIDE) * stride + place.left as usize + pixel % SIDE] = units as u32 as u16;
+                    }
+                });
+                if is_done {
+                    sum = sum.saturating_add(at_least(of_block));
                     continue;
                 }
                 let top = logits.top::<S>(&mut top);

@@ -188,6 +188,13 @@ def test_files_that_were_only_written_again_wake_no_tile(tmp_path):
     assert (job.done["update"]["woken_tiles"], job.done["digest"]) == (0, before.done["digest"])
 
 
+def test_an_update_takes_its_maps_tile(tmp_path):
+    land = Landscape(tmp_path, 3, 64, 96)
+    land.label("--tile", 32)
+    done = land.label("--update").done
+    assert (done["tile"], done["update"]["woken_tiles"]) == (32, 0)
+
+
 def test_an_update_finishes_what_its_parent_was_cut_short_of(tmp_path):
     land = Landscape(tmp_path, 4, 128, 256, strength=200)
     assert land.label("--tile", 16, "--max-rounds", 1).done["gap"] > 0.001

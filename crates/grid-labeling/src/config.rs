@@ -32,7 +32,11 @@ impl LabelConfig {
     /// where scores have fractions, and may need four times the memory. See journal/what-a-fleet-pays-for.md.
     pub fn tile_for(shape: Shape, has_fractions: bool) -> u64 {
         const HUGE_PIXELS: u64 = 1 << 30;
-        LabelConfig::default().tile
-            * if has_fractions && shape.height.saturating_mul(shape.width) > HUGE_PIXELS { 2 } else { 1 }
+        /// With few labels that memory is small, and a grid need only have enough tiles for all threads.
+        const FEW_LABELS: usize = 32;
+        const LARGE_PIXELS: u64 = 1 << 26;
+        let pixels = shape.height.saturating_mul(shape.width);
+        let is_large = pixels > HUGE_PIXELS || (shape.labels <= FEW_LABELS && pixels >= LARGE_PIXELS);
+        LabelConfig::default().tile * if has_fractions && is_large { 2 } else { 1 }
     }
 }

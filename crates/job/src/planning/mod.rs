@@ -100,6 +100,9 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     whole.iter().try_for_each(|model| config_for::<E>(log, settings, model).map(drop))?;
     let parent = log.parent()?.ok_or_else(|| refusals::refusal(log, "Seamline has published no map there"))?;
     let index = Index::of(&parent)?.ok_or_else(|| refusals::no_proof(log))?;
+    // The default tile may have changed since the map was made.
+    let mut settings = settings.clone();
+    settings.entry("tile").or_insert(index.config.tile.into());
     let unmerged = || refusals::refusal(log, "it was fetched before its small patches were merged");
     let ([reported, written_digest], tiling) = (index.digests().ok_or_else(unmerged)?, index.tiling());
     let named = changes.iter().map(|change| change.pixels(&index)).collect::<Result<Vec<_>, _>>()?;
@@ -110,7 +113,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
         |focus: Option<_>| describe(focus.map(|rect| Focus { rect, calibration: Some(index.map.calibration) }));
     let mut model = whole.map_or_else(|| describe(focus), Ok)?;
     let check = |model: &mut Model| {
-        let config = config_for::<E>(log, settings, model)?;
+        let config = config_for::<E>(log, &settings, model)?;
         model.calibrate(index.map.calibration);
         Ok::<_, E>(refusals::check_alike(log, &index, &Index::new(config, &model.about(), index.section_side))?)
     };
@@ -157,7 +160,6 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
             .map(|blobs| blobs.iter().map(|blob| blake3::hash(blob).to_string()).collect())
             .collect(),
     };
-    let mut settings = settings.clone();
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
     // The release that has brought this mark has also let the classes' codes count in a report's digest.
     settings.extend((!index.keeps_masks).then(|| (PARENT_DIGEST.into(), reported.to_string().into())));

@@ -22,7 +22,7 @@ use crate::penalty::Way;
 use crate::schedule::{Effort, Moves, share};
 use crate::simd::{LANES, Lanes, Word};
 use crate::solve::{self, Aim};
-use crate::subproblem::{Beyond, Kept, Loader, LocalGaps, Seams, Subproblem, along};
+use crate::subproblem::{Beyond, EDGE, Kept, Loader, LocalGaps, Seams, Subproblem, along};
 use crate::units::{Units, Wavefront};
 
 /// The budget of an [`Effort`] is counted in sweeps of the kernel with labels in its lanes. Those of the other are so many
@@ -88,6 +88,8 @@ enum Kernel<'a, W> {
 
 struct Pixels<'a> {
     tile: Tile<'a>,
+    /// Whether the tile's rows are the rectangle's columns. Only a strip's are, which is only [cut](Interior::cut).
+    is_transposed: bool,
     tolerance: f64,
     /// Of the last solve.
     bound: i64,
@@ -137,11 +139,19 @@ impl<'a, W: Word> Interior<'a, W> {
             steering: W::widened(beyond.steering.as_flattened()),
             stride: units.vectors() * LANES,
         };
+        // Lanes hold rows, so in an upright strip more than half of them would be empty.
+        let is_transposed = is_strip && rect.height > rect.width;
+        let planes = if is_transposed { planes.transposed() } else { planes };
         let seams = beyond.each_ref().map(|beyond| beyond.as_ref().map(seam));
         match Tile::open(model, planes, seams, wavefront::Start { labels, kept, is_glance }) {
             Some(tile) => {
-                inside.kernel =
-                    Kernel::Pixels(Box::new(Pixels { tile, tolerance: *tolerance, bound: 0, charges: [0; 2] }))
+                inside.kernel = Kernel::Pixels(Box::new(Pixels {
+                    tile,
+                    is_transposed,
+                    tolerance: *tolerance,
+                    bound: 0,
+                    charges: [0; 2],
+                }))
             }
             None => _ = inside.load(&[], labels)?,
         }
@@ -207,6 +217,9 @@ impl<'a, W: Word> Interior<'a, W> {
     pub fn cut(&mut self, sweeps: u32, pixels: &[(usize, usize)], side: Side) -> Cut<W> {
         let it = either!(&mut self.kernel, it => it, it => return it.cut(sweeps, pixels, side));
         let (units, ignored) = (self.units, it.tile.flat_blocks());
+        let turned = it.is_transposed.then(|| Vec::from_iter(pixels.iter().map(|&(y, x)| (x, y))));
+        let pixels = turned.as_deref().unwrap_or(pixels);
+        let side = if side.is_upright() == it.is_transposed { Side::Bottom } else { Side::Right };
         let effort =
             wavefront::Effort { tolerance: 2.0 * it.tolerance, sweeps, ignored: &ignored, ..Default::default() };
         let labels = it.tile.solve(Vec::new(), &effort).labels;
@@ -217,7 +230,11 @@ impl<'a, W: Word> Interior<'a, W> {
             expand(units, message, cap, edge, &mut messages[usize::from(is_forward)]);
         });
         let [backward, forward] = messages;
-        Cut { forward, backward, strengths, labels, flat_blocks: ignored }
+        let (labels, flat_blocks) = match it.is_transposed {
+            true => (transposed(&labels, self.rect.height), transposed(&ignored, self.rect.height.div_ceil(EDGE))),
+            false => (labels, ignored),
+        };
+        Cut { forward, backward, strengths, labels, flat_blocks }
     }
 
     /// Which kernel is in use.
@@ -287,6 +304,13 @@ impl<'a, W: Word> Interior<'a, W> {
         );
         Ok(())
     }
+}
+
+/// The columns of rows that are so `long`, one after the other.
+fn transposed<T: Copy>(rows: &[T], long: usize) -> Vec<T> {
+    let mut columns = Vec::with_capacity(rows.len());
+    (0..long).for_each(|column| columns.extend(rows.chunks_exact(long).map(|row| row[column])));
+    columns
 }
 
 /// The strengths on one side of some pixels.

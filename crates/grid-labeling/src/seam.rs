@@ -50,6 +50,17 @@ impl End {
         codec::decode(&codec::decompress(bytes))
     }
 
+    /// The sum of its messages at its labels.
+    pub fn sent<W: Word>(&self, units: &Units<W>, strengths: &[u32]) -> i64 {
+        let (mut read, mut message) = (self.messages.reader(units.labels), vec![[W::ZERO; LANES]; units.vectors()]);
+        let mut sum = self.messages.floor;
+        vectorised!(units.isa, _S => for (&strength, &label) in strengths.iter().zip(&self.labels) {
+            read(units.penalty.cap(W::of(strength)), &mut message);
+            sum += message.as_flattened()[usize::from(label)].wide();
+        });
+        sum
+    }
+
     pub fn unpack<W: Word>(&self, units: &Units<W>, strengths: &[u32]) -> Unpacked<W> {
         let mut messages = Vec::new();
         if !self.messages.is_empty() {
@@ -73,15 +84,6 @@ pub(crate) struct Unpacked<W> {
     pub labels: Vec<Label>,
 }
 
-impl<W: Word> Unpacked<W> {
-    /// The sum of the messages at the labels.
-    pub fn sent(&self) -> i64 {
-        let messages = self.messages.chunks_exact(self.messages.len() / self.labels.len());
-        let words = messages.zip(&self.labels).map(|(message, &label)| message.as_flattened()[label as usize].wide());
-        self.floor + words.sum::<i64>()
-    }
-}
-
 /// A seam's sums for one round, in the job's units.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SeamSums {
@@ -91,6 +93,37 @@ pub(crate) struct SeamSums {
     pub energy: i64,
     /// The seam's part of the gap.
     pub local_gap: i64,
+}
+
+impl SeamSums {
+    /// Those of the seam between a first and a second end. It unpacks one edge at a time.
+    pub fn between<W: Word>(units: &Units<W>, [first, second]: [&End; 2]) -> SeamSums {
+        let mut sent = first.messages.floor + second.messages.floor;
+        let mut sums = SeamSums { bound: sent, ..SeamSums::default() };
+        let [mut read_first, mut read_second] = [first, second].map(|end| end.messages.reader(units.labels));
+        let [mut own, mut belief] = [(); 2].map(|()| vec![[W::ZERO; LANES]; units.vectors()]);
+        vectorised!(units.isa, S => for (edge, &strength) in first.strengths.iter().enumerate() {
+            let (strength, labels) = (W::of(strength), [first.labels[edge], second.labels[edge]]);
+            read_first(units.penalty.cap(strength), &mut own);
+            read_second(units.penalty.cap(strength), &mut belief);
+            sums.energy += units.penalty.charge(strength, labels[0], labels[1]);
+            sent += own.as_flattened()[usize::from(labels[0])].wide() + belief.as_flattened()[usize::from(labels[1])].wide();
+            if agree::<S, W>(units, &own, &belief) {
+                continue;
+            }
+            sums.bound += send::<S, W>(units, Side::Left, strength, &mut belief);
+            for (belief, own) in belief.iter_mut().zip(&own) {
+                *belief = W::In::<S>::load(belief).add(Vector::load(own)).lanes();
+            }
+            sums.bound += least::<S, W>(&belief).wide();
+        });
+        SeamSums { local_gap: sent + sums.energy - sums.bound, ..sums }
+    }
+}
+
+/// The first and the second end of the seam that a tile has on one side.
+pub(crate) fn in_order<'a>(side: Side, own: &'a End, other: &'a End) -> [&'a End; 2] {
+    if side.is_first() { [own, other] } else { [other, own] }
 }
 
 /// How much a tile takes of what an edge believes.
@@ -116,28 +149,6 @@ impl<'a, W: Word> Seam<'a, W> {
         let End { strengths, hints, .. } = if side.is_first() { own } else { other };
         let [own, other] = [own, other].map(|end| end.unpack(units, strengths));
         Seam { units, side, strengths: strengths.clone(), own, other, hints: hints.clone() }
-    }
-
-    pub fn sums(&self) -> SeamSums {
-        let (units, n) = (self.units, self.units.vectors());
-        let mut sums = SeamSums { bound: self.own.floor + self.other.floor, ..SeamSums::default() };
-        let mut belief = vec![[W::ZERO; LANES]; n];
-        vectorised!(units.isa, S => for (edge, &strength) in self.strengths.iter().enumerate() {
-            let (own, other) = (self.own.labels[edge], self.other.labels[edge]);
-            let (first, second) = if self.side.is_first() { (own, other) } else { (other, own) };
-            sums.energy += units.penalty.charge(W::of(strength), first, second);
-            if agree::<S, W>(units, &self.own.messages[edge * n..][..n], &self.other.messages[edge * n..][..n]) {
-                continue;
-            }
-            belief.copy_from_slice(&self.other.messages[edge * n..][..n]);
-            sums.bound += send::<S, W>(units, self.side.opposite(), W::of(strength), &mut belief);
-            for (belief, own) in belief.iter_mut().zip(&self.own.messages[edge * n..]) {
-                *belief = W::In::<S>::load(belief).add(Vector::load(own)).lanes();
-            }
-            sums.bound += least::<S, W>(&belief).wide();
-        });
-        sums.local_gap = self.own.sent() + sums.energy + self.other.sent() - sums.bound;
-        sums
     }
 
     /// This side's multipliers for the next round, and how its labeling is steered.

@@ -132,7 +132,7 @@ fn check_seam_update<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool
         Seam::new(&units, Side::Right, &borders[0], &borders[1]),
         Seam::new(&units, Side::Left, &borders[1], &borders[0]),
     ];
-    let term = seams[0].sums().bound;
+    let term = crate::seam::SeamSums::between(&units, borders.each_ref()).bound;
     let [first, second] = seams;
     let shares = if first_takes { [Share::All, Share::Nothing] } else { [Share::Nothing, Share::All] };
     let multipliers =

@@ -13,6 +13,9 @@ use super::{Cells, Distances, FORBIDDEN_DISTANCE, Flows};
 /// What lanes beyond the last cost.
 const FORBIDDEN: f32 = 1e12;
 
+/// Nodes go by diagonals within bands of so many rows.
+const BAND: usize = 4;
+
 /// The part of the two chains' disagreement by which a share moves, and the part of its last move that it repeats.
 #[derive(Clone, Copy)]
 pub(super) struct Pace {
@@ -65,6 +68,8 @@ impl<'a, const L: usize> Chains<'a, L> {
         let lattice = cells.lattice;
         let mut places = Vec::with_capacity(lattice.cells());
         places.extend(lattice.places().filter(|&place| cells.areas[lattice.cell(place)] > 0));
+        // The cells of one diagonal do not wait for each other, so the processor works on several at a time.
+        places.sort_unstable_by_key(|&(y, x)| (y / BAND, y + x, y));
         let mut numbers = vec![places.len() as u32; lattice.cells()];
         places.iter().zip(0..).for_each(|(&place, number)| numbers[lattice.cell(place)] = number);
         let padded = |words: &[f32], beyond: f32| from_fn(|lane| words.get(lane).copied().unwrap_or(beyond));
@@ -189,7 +194,7 @@ impl<'a, const L: usize> Chains<'a, L> {
         }
     }
 
-    /// Labels the cells in scan order. Each takes those behind it as given, and follows the messages from ahead.
+    /// Labels the cells in their order. Each takes those behind it as given, and follows the messages from ahead.
     pub fn round(&self, distances: &Distances, labels: &mut [Label]) {
         let (lattice, named) = (self.cells.lattice, &self.cells.labels);
         for (&place, node) in self.places.iter().zip(&self.nodes) {

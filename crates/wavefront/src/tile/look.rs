@@ -162,8 +162,8 @@ impl Charges for &Model {
 
     inlined! {
         fn of_label<S: Simd>(self, _: &Palette, code: Code, others: Narrow<S>, weights: Narrow<S>) -> Narrow<S> {
-            let charges = others.simd_ne(code).select(weights, splat(0));
-            if self.is_tree() { (others & GROUP).simd_ne(code & GROUP).select(charges + weights, charges) } else { charges }
+            let charges = others.simd_eq(code).select(splat(0), weights);
+            if self.is_tree() { charges + (others & GROUP).simd_eq(code & GROUP).select(splat(0), weights) } else { charges }
         }
         fn of_rest<S: Simd>(self, _: &Palette, _: usize, _: Narrow<S>, weights: Narrow<S>) -> Narrow<S> { weights }
     }

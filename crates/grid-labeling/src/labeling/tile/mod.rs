@@ -32,7 +32,7 @@ use crate::guesses::Guesses;
 use crate::limits::Limits;
 use crate::policy::{PartialSums, TileGap};
 use crate::schedule::{Schedule, share};
-use crate::seam::{Border, End, Seam};
+use crate::seam::{Border, End, SeamSums, in_order};
 use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::along;
@@ -236,8 +236,9 @@ impl<W: Word> Solver for TileSolver<W> {
         let joined = self.neighbours(tile, record, inbox);
         let is_alone = joined.is_empty();
         for Neighbour { side, own, other } in joined {
-            let seam = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels));
-            let (sums, seam_remainder) = (seam.sums(), self.remainder_on(&seam));
+            let (own_end, other_end) = (End::decode(&own.pixels), End::decode(&other.pixels));
+            let ends = in_order(side, &own_end, &other_end);
+            let (sums, seam_remainder) = (SeamSums::between(&self.units, ends), self.remainder_on(ends));
             // Both tiles evaluate the seam, but only the left or upper one adds it to the job's energy and bound.
             if side.is_first() {
                 energy += sums.energy + seam_remainder;
@@ -301,10 +302,9 @@ impl<W: Word> TileSolver<W> {
     }
 
     /// The most that a seam's edges charge beyond their rounded strengths.
-    fn remainder_on(&self, seam: &Seam<'_, W>) -> i64 {
+    fn remainder_on(&self, [first, second]: [&End; 2]) -> i64 {
         let of_edge = self.grid.remainders().of_edges(&*self.grid);
-        let (first, second) = if seam.side.is_first() { (&seam.own, &seam.other) } else { (&seam.other, &seam.own) };
-        let edges = seam.strengths.iter().zip(first.labels.iter().zip(&second.labels));
+        let edges = first.strengths.iter().zip(first.labels.iter().zip(&second.labels));
         self.in_units(edges.map(|(&strength, (&first, &second))| of_edge(strength, first, second)).sum())
     }
 

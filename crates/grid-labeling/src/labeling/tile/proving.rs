@@ -9,7 +9,7 @@ use crate::interior::{Interior, Start};
 use crate::limits::Limits;
 use crate::proof::{BOUND_BITS, SeamProof, Terms, TileProof};
 use crate::schedule::share;
-use crate::seam::{End, Seam, agree, send};
+use crate::seam::{End, Seam, SeamSums, agree, send};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word, vectorised};
 use crate::split::Coder;
@@ -76,14 +76,10 @@ impl<W: Word> TileSolver<W> {
         (i128::from(ceiling) << (OFFSET_BITS - self.units.score_shift())) + offset
     }
 
-    fn terms_of(&self, seam: &Seam<'_, W>) -> (Terms, i64) {
-        let (sums, remainder) = (seam.sums(), self.remainder_on(seam));
+    fn terms_of(&self, ends: &[End; 2]) -> (Terms, i64) {
+        let (sums, remainder) = (SeamSums::between(&self.units, ends.each_ref()), self.remainder_on(ends.each_ref()));
         let [energy, remainder] = [sums.energy + remainder, remainder].map(|it| i128::from(it >> self.units.shift));
         (Terms { ceiling: 0, energy, remainder, bound: self.kept_bound(sums.bound) }, sums.local_gap)
-    }
-
-    fn seam_of(&self, [first, second]: [&[u8]; 2]) -> Seam<'_, W> {
-        Seam::new(&self.units, Side::Right, &End::decode(first), &End::decode(second))
     }
 
     fn is_empty(&self, rect: Rect) -> Result<bool, InputError> {
@@ -147,12 +143,12 @@ impl<W: Word> Prover for TileSolver<W> {
     }
 
     fn seam_terms(&self, ends: [&[u8]; 2]) -> (Terms, i64) {
-        self.terms_of(&self.seam_of(ends))
+        self.terms_of(&ends.map(End::decode))
     }
 
     fn seam_proof(&self, ends: [&[u8]; 2], earlier: Option<&SeamProof>) -> SeamProof {
-        let (units, mut seam) = (&self.units, self.seam_of(ends));
-        let (terms, gap) = self.terms_of(&seam);
+        let (units, ends) = (&self.units, ends.map(End::decode));
+        let ((terms, gap), mut seam) = (self.terms_of(&ends), Seam::new(units, Side::Right, &ends[0], &ends[1]));
         let leeway = (LEEWAY * self.config.tolerance * self.tiling.edge() as f64).min(LEEWAY_MAX);
         let mut coder = Coder::new(units, earlier.map(|it| it.split.clone()).unwrap_or_default());
         let mut floors = [seam.own.floor, seam.other.floor];

@@ -17,7 +17,7 @@ use crate::flats::{FlatBlocks, Openings};
 use crate::interior::{Interior, Solved, Start};
 use crate::output::{self, History};
 use crate::schedule::{Effort, Moves, share};
-use crate::seam::{Border, End, Seam, Share, Trust};
+use crate::seam::{Border, End, Seam, SeamSums, Share, Trust, in_order};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, FINE_BITS};
 use crate::simd::Word;
 use crate::solve::Aim;
@@ -239,9 +239,9 @@ impl<'a, W: Word> Task<'a, W> {
         };
         let worth = |Proof { bound, ends, .. }: &Proof| {
             let seam = |(it, own): (&Neighbour, _)| {
-                Seam::new(&self.solver.units, it.side, own, &End::decode(&it.other.pixels))
+                SeamSums::between(&self.solver.units, in_order(it.side, own, &End::decode(&it.other.pixels)))
             };
-            bound + self.neighbours.iter().zip(ends).map(|end| seam(end).sums().bound).sum::<i64>()
+            bound + self.neighbours.iter().zip(ends).map(|end| seam(end).bound).sum::<i64>()
         };
         if worth(&new) + share(SETBACK * plan.tolerance, solved.energy) < worth(&old) { old } else { new }
     }
@@ -362,7 +362,7 @@ impl<'a, W: Word> Task<'a, W> {
             if plan.visit != Visit::Lift {
                 end.is_open = plan.openings[side as usize].clone();
             }
-            balance.gap -= end.unpack(&self.solver.units, &inside.strengths(side)).sent();
+            balance.gap -= end.sent(&self.solver.units, &inside.strengths(side));
             ends.push((side, end.encode()));
         }
         let border = |(_, pixels): &(Side, Bytes)| Border {

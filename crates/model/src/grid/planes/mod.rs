@@ -221,6 +221,24 @@ impl Planes {
         copy((along, taller(source)), (&mut self.along, taller(rect)));
     }
 
+    /// The same with their rows as columns. Each edge keeps its first pixel.
+    pub fn transposed(self) -> Planes {
+        let (Rect { height, width, .. }, mut scores) = (self.scores.extent(), self.scores);
+        let (mut across, mut along) = (vec![0; self.along.len()], vec![0; self.across.len()]);
+        vectorised!(scores.isa, S => {
+            transpose::<S, u32>((&self.along, width), (&mut across, height + 1), height + 1, width);
+            transpose::<S, u32>((&self.across, width + 1), (&mut along, height), height, width + 1);
+            with_sheet!(&mut scores.values, sheet => *sheet = sheet.transposed::<S>());
+            if let Some(Terms { biases, mut preferences, .. }) = scores.terms.take() {
+                if let Some(sheet) = &mut preferences {
+                    *sheet = sheet.transposed::<S>();
+                }
+                scores.terms = Some(Terms::new(biases, preferences, scores.extent()));
+            }
+        });
+        Planes { scores, across, along, ..Planes::default() }
+    }
+
     /// Makes a patch of them.
     pub fn into_patch(self, patch: &mut Patch) {
         patch.scores.resize(self.scores.extent().area() * self.scores.labels, 0);

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use twox_hash::XxHash3_64;
 
+use super::transpose;
 use crate::grid::{Label, Rect, TOP};
+use crate::simd::Simd;
 
 /// The height and width of a block.
 pub const SIDE: usize = 16;
@@ -486,6 +488,28 @@ impl<T: Value> Sheet<T> {
         for (_, stack) in self.stacks() {
             stack.planes().for_each(|(label, plane)| builder.add(label, plane));
             builder.seal(*stack.holes, *stack.held);
+        }
+        builder.finish()
+    }
+
+    /// With its rows as columns.
+    #[inline(always)]
+    pub(super) fn transposed<S: Simd>(&self) -> Sheet<T> {
+        let turned = |mask: &Mask| match *mask == NO_PIXELS {
+            true => NO_PIXELS,
+            false => std::array::from_fn(|x| mask.iter().rev().fold(0, |row, &bits| row << 1 | bits >> x & 1)),
+        };
+        let mut builder =
+            Builder::new(self.width, self.height, self.stacks().map(|(_, stack)| stack.labels.len()).sum());
+        let mut room = [T::ABSENT; AREA];
+        while let Some(place) = builder.place() {
+            let stack = self.stack(place.left as usize / SIDE, place.top as usize / SIDE);
+            stack.prefetch();
+            for (label, plane) in stack.planes() {
+                transpose::<S, T>((plane, SIDE), (&mut room, SIDE), SIDE, SIDE);
+                builder.add(label, &room);
+            }
+            builder.seal(turned(stack.holes), turned(stack.held));
         }
         builder.finish()
     }

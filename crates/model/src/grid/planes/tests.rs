@@ -102,6 +102,42 @@ fn costs_are_the_exact_ones_rounded_down_in_any_type_and_instruction_set() {
 }
 
 #[test]
+fn a_slanted_part_has_those_costs_too_and_so_have_transposed_planes() {
+    for (isa, is_transposed) in Isa::available().into_iter().flat_map(|isa| [(isa, false), (isa, true)]) {
+        for planes in both(WHOLE, isa) {
+            let planes = if is_transposed { planes.transposed() } else { planes };
+            let (costs, mut canvas, mut words) = (planes.costs(7, isa), Canvas::default(), [0; SLANT * SLANT]);
+            for (top, left) in [(0, 35), (0, -7), (32, 3), (0, 61), (32, 40)] {
+                let slanted = Slanted::new(&costs, (top, left), &mut canvas);
+                let wanted = |i: usize, label| {
+                    let (y, x) =
+                        ((top + i / SLANT) as u64, (left + (i % SLANT) as isize - (i / SLANT) as isize) as u64);
+                    (if is_transposed { cost(x, y, label) } else { cost(y, x, label) } * power_of_two(-7)) as u16
+                };
+                for label in [0, 3, 7] {
+                    slanted.write(label as Label, &mut canvas, &mut words);
+                    assert!(words.into_iter().enumerate().all(|(i, word)| word == wanted(i, label)));
+                }
+                slanted.write_rest(&[0, 1, 2, 3], &mut canvas, &mut words);
+                assert!((0..words.len()).all(|i| Some(words[i]) == (4..LABELS).map(|label| wanted(i, label)).min()));
+            }
+        }
+    }
+}
+
+#[test]
+fn transposed_edges_join_the_same_pixels() {
+    let [mut planes, _] = both(WHOLE, Isa::best());
+    planes.across.iter_mut().chain(&mut planes.along).zip(0..).for_each(|(edge, number)| *edge = number);
+    let (turned, Rect { height, width, .. }) = (planes.clone().transposed(), WHOLE);
+    for (y, x) in (0..height).flat_map(|y| (0..width).map(move |x| (y, x))) {
+        assert_eq!(turned.across[x * (height + 1) + y + 1], planes.along[(y + 1) * width + x]);
+        assert_eq!(turned.along[(x + 1) * height + y], planes.across[y * (width + 1) + x + 1]);
+    }
+    assert_eq!(turned.transposed().hash(), planes.hash());
+}
+
+#[test]
 fn a_labeling_is_scored_on_the_values_and_patches_never_cost_more() {
     let pixels = || (0..WHOLE.bottom()).flat_map(|y| (0..WHOLE.right()).map(move |x| (y, x)));
     let labels: Vec<_> = pixels().map(|(y, x)| if is_hole(y, x) { 0 } else { (y + x / 40) as u8 % 19 }).collect();

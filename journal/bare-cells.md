@@ -65,6 +65,8 @@ Release builds of 6020ab01 and bd01ad25 took turns, three times each, on 32 core
 None was taken. The last three look like gains of 3 to 8% each, and need a quiet machine and the hard scenes.
 
 ## What is left, by its share
+[A later page](less-work-for-the-same-gap.md) goes on from here.
+
 1. **Flat tiles** are read, screened and proved twice. The first visit needs only the shores.
 2. **Screening** converts eight blocks to use four, and writes 10 bytes a pixel and plane into fresh memory.
 3. **Sweeps** pass each plane's costs through memory from one diagonal to the next. With up to eight planes they could stay in registers.

@@ -23,7 +23,7 @@ const WINDOW_PLANES: usize = 320;
 const RUN: u32 = 2;
 
 /// A cell has a second turn if it has more than its share of the gap, or one beside it has so many shares.
-const NEIGHBOURS_SHARES: i64 = 64;
+const NEIGHBOURS_SHARES: i64 = 16;
 
 /// So early, most of a gap wants sweeps and not labels. A cell is widened only for so many shares.
 const WIDENING_SHARES: i64 = 4;

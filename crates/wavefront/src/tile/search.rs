@@ -6,7 +6,7 @@
 //!     wake the cells that have the gap, and those around them
 //!     if sweeps gain little, make expansion moves where the gap is greatest
 //!     widen the palettes that hold the bound back
-//!     sweep each connected cluster of those that are awake, for longer once that gains little
+//!     sweep each connected cluster of those that are awake, for longer in each turn
 //!     round them anew, and take into the labeling what is better
 //! ```
 //!
@@ -58,8 +58,8 @@ struct Gaps {
 
 const CELL_PIXELS: u64 = (LANES * DEPTH) as u64;
 
-/// The sweeps of the first evaluation, and the most of any. After one that has left most of the gap, the next has
-/// three quarters more.
+/// The sweeps of the first evaluation, and the most of any. Each has three quarters more than the last, or under an aim
+/// with leeway only after one that has gained little.
 const RUNS: [u32; 2] = [3, 48];
 
 /// Expansion moves are made in this part of the cells. They take as long there as sixty sweeps.
@@ -118,7 +118,7 @@ impl Tile<'_> {
             self.fuse(&mut labels, effort.cuts && !is_soft);
             let before = gaps.total;
             gaps = self.gaps(&counts, effort);
-            if has_kept(&[before, gaps.total], if is_soft { 75 } else { 60 }) {
+            if !is_soft || has_kept(&[before, gaps.total], 75) {
                 run = (run * 7 / 4).min(RUNS[1]);
             }
         }

@@ -73,7 +73,18 @@ Tiles of 512 are now the default from 2²⁶ pixels on for up to 32 classes, sin
 - Compiling the cells' sweeps for the processor's vectors gained nothing by itself. Each cell waited for the one before.
 
 ## Timed against 0.5.0
-TIMINGS
+Release builds of 6020ab01 and of these changes took turns, three times each, on a quiet AMD EPYC with AVX2 and no AVX-512. The command was `benches/real_jobs.py --runs 1 --seed 830417`, with a fresh seed, four threads and the default tile, and `--side 4096` for the survey. These are CPU nanoseconds for a pixel with data, for the whole command. Every run converged, in as many rounds as before and to no greater gap.
+
+| Job | 0.5.0, each run | Now | Ratio of the medians | In the worst turn | Goal |
+|---|---|---|---|---|---|
+| The watershed, 5 classes | 212, 201, 206 | 143, 140, 148 | 0.69 | 0.72 | 0.27 |
+| The watershed, 180 classes | 496, 476, 446 | 372, 357, 380 | 0.78 | 0.85 | 0.45 |
+| The survey | 649, 604, 676 | 541, 562, 569 | 0.87 | 0.93 | |
+| Float logits | 273, 271, 257 | 253, 262, 283 | 0.97, which is no gain | 1.10 | |
+
+That is 6 and 5 times the floors of 23 and 71 that were estimated for the watersheds. OpenCV's smoother took from 103 to 261 with five classes in those six runs, so we are about level with it, and the goal was half. AVX-512 was not timed on a quiet machine.
+
+An earlier state, in tiles of 256 and without the transposed strips, took 0.81 and 0.79 at 6144 x 6144 on seed 581203. So with five classes the larger tile gives about two fifths of the gain.
 
 ## What is left, by its share
 With 180 classes and AVX2, of about 500.

@@ -104,7 +104,7 @@ fn costs_are_the_exact_ones_rounded_down_in_any_type_and_instruction_set() {
 #[test]
 fn a_slanted_part_has_those_costs_too_and_so_have_transposed_planes() {
     for (isa, is_transposed) in Isa::available().into_iter().flat_map(|isa| [(isa, false), (isa, true)]) {
-        for planes in both(WHOLE, isa) {
+        for planes in each_kind(WHOLE, isa) {
             let planes = if is_transposed { planes.transposed() } else { planes };
             let (costs, mut canvas, mut words) = (planes.costs(7, isa), Canvas::default(), [0; SLANT * SLANT]);
             for (top, left) in [(0, 35), (0, -7), (32, 3), (0, 61), (32, 40)] {
@@ -127,7 +127,7 @@ fn a_slanted_part_has_those_costs_too_and_so_have_transposed_planes() {
 
 #[test]
 fn transposed_edges_join_the_same_pixels() {
-    let [mut planes, _] = both(WHOLE, Isa::best());
+    let [mut planes, ..] = each_kind(WHOLE, Isa::best());
     planes.across.iter_mut().chain(&mut planes.along).zip(0..).for_each(|(edge, number)| *edge = number);
     let (turned, Rect { height, width, .. }) = (planes.clone().transposed(), WHOLE);
     for (y, x) in (0..height).flat_map(|y| (0..width).map(move |x| (y, x))) {

@@ -67,7 +67,7 @@ The passes' own account of the loss knows one date. A last round finds it exactl
 | 5, 1, 1.5 | 0.877 | 0.2% | 0.826 | 170 |
 
 We had meant to keep a single date's smoothing, and it just missed two aims. The softer guide meets all four, and the solver needs fewer rounds for it.
-On the four other places, run after that choice, it had 0.781, 0.77%, 0.722 and 768, against the chain's 0.778, 2.03%, 0.694 and 4,404. All four converged, in one to three rounds. A single date's smoothing had 0.781, 1.08%, 0.712 and 917 there.
+On the four other places, run after that choice, it had 0.781, 0.77%, 0.722 and 768, against the chain's 0.778, 2.03%, 0.694 and 4,404. All four converged. A single date's smoothing had 0.781, 1.08%, 0.712 and 917 there.
 
 ## Evidence
 
@@ -78,5 +78,6 @@ On the four other places, run after that choice, it had 0.781, 0.77%, 0.722 and 
 - **`--update`.** A series' maps carry no proof, so a correction solves all of it again.
 - **A confidence.** That of a pixel depends on its neighbours in time too.
 - **The change is three floats a pixel,** which reuses the writers of marginals. It compresses to about four maps' size.
+- **`--crs`** gives each date its own extent, and is refused unless those agree. `--like` works.
 - **One guide for all dates is decoded once for each.**
 - The live page shows the last date, and the HTTP API serves no labels of a series.

@@ -282,6 +282,17 @@ def test_of_two_certain_dates_that_break_a_rule_one_gives_way():
     assert first != 1 and later == [0, 0]
 
 
+@pytest.mark.known_bug("S801", fails_with="'stalled' == 'converged'")
+def test_a_series_converges_under_never_beside():
+    classes = [{"name": "house", "never_beside": "road"}, {"name": "road"}, {"name": "land"}]
+    Path("legend.json").write_text(json.dumps({"classes": classes}))
+    dates = [rasters.speckled([1, date], 48, 48, classes=3, parcel=9)[1] for date in range(3)]
+    inputs = [rasters.write(f"{date}.tif", logits, photometric="minisblack") for date, logits in enumerate(dates)]
+    options = "--scores", "logits", "--trust-input", "--tile", 24, "--tolerance", 0.0003, "-o", "{date}.npy"
+    assert rasters.run("label", *inputs, *options)["gap"] <= 0.0003
+    assert rasters.run("label", *inputs, *options, "--legend", "legend.json")["status"] == "converged"
+
+
 def test_no_map_is_replaced_unless_all_can_be():
     options = (write_flat("a.tif", 0), write_flat("b.tif", 1), *write_rules(), "-o", "{date}-map.tif")
     write_flat("b-map.tif", 0)

@@ -40,6 +40,7 @@ from typing import Any
 import bench  # puts tools/ on the path
 
 # isort: split
+import numpy as np
 import zarr
 
 import check
@@ -68,6 +69,8 @@ class Outcome:
     events: list[dict[str, Any]] = field(default_factory=list)
     spent: Counter = field(default_factory=Counter)
     pixels: str = ""
+    busy: list[tuple[float, float]] = field(default_factory=list)
+    """Times, each with the fleet's CPU seconds until then."""
     small_jobs: dict[str, list["Outcome"]] = field(default_factory=lambda: defaultdict(list))
 
     def phases(self) -> list[float]:
@@ -110,9 +113,9 @@ def children(pid: int | str) -> Iterator[tuple[str, str]]:
 class Store:
     """tools/store.py in front of MinIO."""
 
-    def __init__(self, stack: contextlib.ExitStack, folder: Path, a: argparse.Namespace) -> None:
+    def __init__(self, stack: contextlib.ExitStack, folder: Path, a: argparse.Namespace, *survey: str) -> None:
         self.bucket, self.port = stack.enter_context(stores.real_s3("maps", folder / "minio")), stores.free_port()
-        flags = [f"--size={a.side}x{a.side}", f"--port={self.port}", f"--latency-ms={a.latency_ms}"]
+        flags = [*(survey or [f"--size={a.side}x{a.side}"]), f"--port={self.port}", f"--latency-ms={a.latency_ms}"]
         command = [
             sys.executable,
             TOOLS / "store.py",
@@ -132,8 +135,9 @@ class Store:
     def spent(self) -> Counter:
         stats, seconds = self.get("stats"), sum(usage(pid)["own"] for pid in self.pids)
         forwarded = stats["requests"].pop("forwarded")
+        reads = sum(stats["requests"].values())
         return Counter(
-            stores=seconds, read=stats["bytes_served"], reads=sum(stats["requests"].values()), others=forwarded
+            stores=seconds, read=stats["bytes_served"], reads=reads, others=forwarded, writes=stats["writes"]
         )
 
     def pixels(self, name: str) -> str:
@@ -149,7 +153,8 @@ class Store:
 class Fleet:
     """A local cluster, with a count of what its processes spend and of the cores that it lacks."""
 
-    def __init__(self, folder: Path, a: argparse.Namespace) -> None:
+    def __init__(self, folder: Path, a: argparse.Namespace, *flags: str) -> None:
+        self.flags = flags
         self.folder, self.a, self.has_roles = folder, a, "--workers" in jobs.succeed("cluster", "up", "--help")
         self.nodes: dict[int, dict[str, Any]] = {}
         self.costs: dict[int, Counter] = {}
@@ -162,7 +167,7 @@ class Fleet:
         a = self.a
         flags = ["--nodes", a.nodes, "--workers", a.workers] if self.has_roles else ["--nodes", a.nodes + a.workers]
         flags += ["--threads", a.threads, "--memory", f"{a.memory_mib}MiB", *["--disk", a.disk] * bool(a.disk)]
-        flags += ["--allow-read=s3://survey", "--allow-write=s3://maps/out"]
+        flags += ["--allow-read=s3://survey", "--allow-write=s3://maps/out", *self.flags]
         try:
             jobs.succeed("cluster", "up", self.folder, *flags, *[f"--store=s3://maps/{self.folder.name}"] * a.store)
             self.refresh()
@@ -338,7 +343,8 @@ def on_a_fleet(
                 time.sleep(0.25)
                 while timetable and began + timetable[0][0] <= now():
                     tasks.append(pool.submit(timetable.pop(0)[1]))
-                fleet.spent()
+                so_far = fleet.spent() - before
+                outcome.busy.append((now() - began, sum(so_far[name] for name in SPENDERS)))
                 fleet.bury(FROZEN_SECONDS)
             outcome.spent.update(fleet.spent() - before, memory=fleet.peak_bytes)
         finally:
@@ -365,14 +371,23 @@ def show(outcomes: dict[str, Outcome], about: dict[str, Any]) -> None:
         rent = f"{it.rented:.0f}", f"{it.rented / 3600 / pixels * 1e9:.2f}"
         bench.row(run, *seconds, done["round"], bench.percent(done["gap"]), it.spent["lost"], *rent, done["digest"][:8])
     print()
-    traffic = "read over stored", "reads", "other requests", "wire MB", "disk MB", "peak MB"
+    traffic = "read over stored", "reads", "other requests", "of those writes", "wire MB", "disk MB", "peak MB"
     bench.header("CPU s", *SPENDERS[:-1], "of those in the kernel", "idle", SPENDERS[-1], *traffic)
     for run, it in outcomes.items():
         spent, wire = it.spent, it.events[-1]["stats"].get("wire_bytes", 0)
         busy = [spent[name] for name in SPENDERS[:-1]]
         seconds = (f"{each:.0f}" for each in (*busy, spent["kernel"], it.rented - sum(busy), spent["stores"]))
-        reading = f"{spent['read'] / about['stored_bytes']:.2f}", spent["reads"], spent["others"]
+        reading = f"{spent['read'] / about['stored_bytes']:.2f}", spent["reads"], spent["others"], spent["writes"]
         bench.row(run, *seconds, *reading, *(f"{each / 1e6:.0f}" for each in (wire, spent["written"], spent["memory"])))
+
+
+def show_timeline(run: str, outcome: Outcome, cores: int) -> None:
+    """Where the cores were idle."""
+    times, busy = zip((0, 0), *outcome.busy, strict=True)
+    seconds = range(int(outcome.seconds) + 1)
+    tenths = np.diff(np.interp(seconds, times, busy)) * 10 / cores
+    print(f"\nBusy tenths of the cores in each second of `{run}`: {''.join(str(min(int(it), 9)) for it in tenths)}")
+    print("Its rounds ended at", *(f"{event['at']:.1f}" for event in outcome.events if event["event"] == "round"))
 
 
 def show_small_jobs(small_jobs: dict[str, list[Outcome]]) -> None:
@@ -390,9 +405,9 @@ def judge(outcomes: dict[str, Outcome]) -> bool:
     """Says whether every bar is met."""
     figures, calm, first = [], outcomes.get("calm"), next(iter(outcomes.values()))
     if calm and "alone" in outcomes:
-        figures.append(("Calm over alone, in wall time", calm.seconds / outcomes["alone"].seconds, 1.25))
+        figures.append(("Calm over alone, in wall time", calm.seconds / outcomes["alone"].seconds, 1.1))
     if calm and "faults" in outcomes:
-        figures.append(("Faults over calm, in rented core-seconds", outcomes["faults"].rented / calm.rented, 1.3))
+        figures.append(("Faults over calm, in rented core-seconds", outcomes["faults"].rented / calm.rented, 1.15))
     print()
     for run in [run for run in ("faults", "blackout") if calm and run in outcomes]:
         print(
@@ -437,6 +452,8 @@ def main(a: argparse.Namespace) -> bool:
             outcome.pixels, outcomes[run] = store.pixels(f"out/{run}.zarr"), outcome
             print(f"{run}: {outcome.seconds:.1f} s, {outcome.events[-1]['status']}", flush=True)
     show(outcomes, store.about)
+    for run in [run for run, outcome in outcomes.items() if outcome.busy]:
+        show_timeline(run, outcomes[run], (a.nodes + a.workers) * a.threads)
     if "users" in outcomes:
         show_small_jobs(outcomes["users"].small_jobs)
     return bool(outcomes) and judge(outcomes) and not has_failed

@@ -87,10 +87,18 @@ def as_written(source: Source, name: str) -> Stored:
 
 class Survey(Objects):
     def __init__(
-        self, sheets: Path, height: int, width: int, layout: str = "watershed", file_blocks: int | None = None
+        self,
+        sheets: Path,
+        height: int,
+        width: int,
+        layout: str = "watershed",
+        file_blocks: int | None = None,
+        sparse: list[int] | None = None,
     ) -> None:
         pool, root = json.loads((sheets / "pool.json").read_text()), f"s3://{BUCKET}"
-        pieces = watershed.layout(pool["seed"], height, width)
+        pieces = (
+            watershed.sparse_layout(height, width, *sparse) if sparse else watershed.layout(pool["seed"], height, width)
+        )
         source = Source(sheets, pool["classes"], height, width, pieces, file_blocks)
         singles = watershed.documents(sheets, root, pool["classes"], pool["seed"], pieces, height, width)
         self.about, arrange = json.loads(singles["about.json"]), as_written

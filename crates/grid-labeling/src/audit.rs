@@ -195,7 +195,9 @@ mod tests {
             let output = saved(other);
             let labels = crate::decode_labels(&output, labeling.tiling().rect(other)).unwrap();
             let (history, gap) = (output::history(&output).unwrap(), crate::decode_gap(&output).unwrap());
-            let doctored = output::record(history, vec!["other borders"], "another note", gap, &labels).output;
+            let doctored =
+                output::record(history, vec!["other borders"], "another note", gap, output::Labels::Solved(&labels))
+                    .output;
             let fetch = |tile| Ok::<_, ()>(if tile == other { doctored.clone() } else { saved(tile) });
             assert!(matches!(audit(&labeling, tile, fetch), Err(AuditError::Differs(found)) if found == other));
         }

@@ -153,7 +153,7 @@ pub use audit::{Audit, AuditError, audit};
 pub use certificate::Certificate;
 pub use config::LabelConfig;
 pub use labeling::Labeling;
-pub use output::{decode_gap, decode_labels, digest_of, digest_of_holes, digest_with_holes};
+pub use output::{decode_gap, decode_labels, digest_of, digest_of_holes, digest_of_void, digest_with_holes};
 pub use policy::{add_to_digest, depth};
 pub use proof::{Edges, Fingerprint, Merged, Section, Terms, TileProof, Total};
 pub use replay::{certify, certify_until};

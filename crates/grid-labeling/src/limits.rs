@@ -65,6 +65,7 @@ impl<'a, W: Word> Limits<'a, W> {
             workspace_bytes: self.workspace() as u64,
             state_bytes: self.kept() as u64,
             border_bytes: (self.borders() + self.letters()) as u64,
+            host_border_bytes: self.letters().saturating_sub(self.letters_of_a_leaf()) as u64,
             output_bytes: (output::bytes_max(pixels)
                 + self.stated_ends()
                 + self.advice()
@@ -145,6 +146,11 @@ impl<'a, W: Word> Limits<'a, W> {
         let summary = Summary::bytes_max(self.cells(), self.cell_lanes()) + ENVELOPE_BYTES;
         let children = tree.hosted(TileId(0)).take(3).map(|node| tree.children(node).count()).sum::<usize>();
         usize::from(tree.depth) * summary + children * self.advice() + tree.neighbours(TileId(0)).len() * ENVELOPE_BYTES
+    }
+
+    /// A tile that hosts no node sends one summary, and has a border for each seam and for its parent.
+    fn letters_of_a_leaf(&self) -> usize {
+        Summary::bytes_max(self.cells(), self.cell_lanes()) + 6 * ENVELOPE_BYTES
     }
 
     /// Before its first visit, a tile solves the strip over each of its seams. That is larger than a small tile.

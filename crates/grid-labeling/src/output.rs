@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use seamline_model::report::Digest;
+use seamline_model::uniform::Memo;
 use seamline_model::{Label, Record, Rect, Round};
 use serde::{Deserialize, Serialize};
 
@@ -74,20 +75,46 @@ pub fn bytes_max(pixels: usize) -> usize {
     codec::compressed_max(pixels) + RECEIPT_BYTES
 }
 
+/// The labels of a tile.
+#[derive(Clone, Copy)]
+pub enum Labels<'a> {
+    /// Row by row.
+    Solved(&'a [Label]),
+    /// The tile has no data, so each of so many pixels has the label 0.
+    Void(usize),
+}
+
+impl Labels<'_> {
+    pub(crate) fn digest(self, tile: Rect) -> Digest {
+        match self {
+            Labels::Solved(labels) => digest_of(tile, labels),
+            Labels::Void(pixels) => Digest::of_repeated(&codec::encode(&tile), 0, pixels),
+        }
+    }
+
+    fn compressed(self) -> Bytes {
+        thread_local!(static ZEROS: Memo<usize, Bytes> = const { Memo::empty() });
+        match self {
+            Labels::Solved(labels) => codec::compress(labels),
+            Labels::Void(pixels) => ZEROS.with(|memo| memo.get(pixels, || codec::compress(&vec![0; pixels]))),
+        }
+    }
+}
+
 /// The record that a visit leaves.
 pub fn record<B: Serialize, N: Serialize>(
     history: History,
     borders: Vec<B>,
     note: N,
     gap: f32,
-    labels: &[Label],
+    labels: Labels<'_>,
 ) -> Record<B, N> {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
     let History { round, directive, early, lift } = history;
     let hash = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
     let receipt = codec::encode(&Receipt { round, early: early.to_le_bytes(), directive, hash, gap });
     let lift = lift.map_or(Vec::new(), |lift| [LIFT_TAG, &codec::encode(&lift)].concat());
-    Record { borders, note, output: [&receipt, &lift[..], &codec::compress(labels)].concat().into() }
+    Record { borders, note, output: [&receipt, &lift[..], &labels.compressed()].concat().into() }
 }
 
 /// The history in an output, its gap, and the code of its labels.
@@ -126,6 +153,14 @@ pub fn digest_of_holes(tile: Rect, bits: &[u8]) -> Digest {
         Digest::default()
     } else {
         Digest::of(&codec::encode(&("holes", tile)), bits)
+    }
+}
+
+/// The same if no pixel has data.
+pub fn digest_of_void(tile: Rect) -> Digest {
+    match (tile.area() / 8, tile.area() % 8) {
+        (bytes, 0) => Digest::of_repeated(&codec::encode(&("holes", tile)), u8::MAX, bytes),
+        (bytes, rest) => digest_of_holes(tile, &[vec![u8::MAX; bytes], vec![(1 << rest) - 1]].concat()),
     }
 }
 

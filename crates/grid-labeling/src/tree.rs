@@ -124,6 +124,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn no_range_of_tiles_has_more_hosts_than_admission_counts() {
+        for (height, width) in [(1, 700), (700, 2), (9, 300), (17, 17), (65, 33), (100, 129)] {
+            let tree = Tree::new(Tiling::new(Shape { height, width, labels: 2 }, 1).unwrap());
+            let is_host = Vec::from_iter((0..tree.tiling.tiles()).map(|tile| tree.hosted(TileId(tile)).count() > 1));
+            for length in [1, 2, 9, 17, 64, 250] {
+                let most = is_host.windows(length).map(|range| range.iter().filter(|&&is| is).count()).max().unwrap();
+                assert!(most as u64 <= seamline_model::Needs::hosts_among(length as u64), "{most} of {length}");
+            }
+        }
+    }
+
+    #[test]
     fn neighbours_are_mutual_and_children_fill_their_parent() {
         for (height, width, edge) in [(1, 1, 5), (1, 700, 1), (65, 9, 1), (1300, 1111, 17), (4000, 4097, 512)] {
             let tiling = Tiling::new(Shape { height, width, labels: 2 }, edge).unwrap();

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_grid_labeling::{Merged, digest_of_holes};
+use seamline_grid_labeling::{Merged, digest_of_holes, digest_of_void};
 use seamline_model::report::Digest;
 use seamline_model::{Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Step, TileId, Tiling, Turn};
 use seamline_raster::{Holes, NO_CLASS};
@@ -94,6 +94,12 @@ impl Map {
         Holes::blank(holes, tile.area(), &mut values, blank).map(|()| values)
     }
 
+    /// Whether the output of a tile says that none of its pixels has data.
+    pub(crate) fn is_void(&self, output: &[u8], tile: Rect) -> bool {
+        let holes = self.split_merged(output).filter(|_| self.has_holes).and_then(|(output, _)| split(output));
+        holes.is_some_and(|(_, holes)| holes == Holes::everywhere(tile.area()))
+    }
+
     /// A tile's labels on one date of a series, with 255 where there is no data.
     pub fn decode_date(&self, output: &[u8], tile: Rect, date: usize) -> Option<Vec<Label>> {
         let (output, merged) = self.split_merged(output)?;
@@ -173,6 +179,9 @@ impl seamline_model::Wrapper for Masked {
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
         let (sums, rect) = (self.program.partial_sums(tile, &unmasked(record), inbox), self.tiling.rect(tile));
         let Some((_, holes)) = split(&record.output).filter(|(_, holes)| !holes.is_empty()) else { return sums };
+        if holes == Holes::everywhere(rect.area()) {
+            return (self.add_to_digest)(&sums, digest_of_void(rect));
+        }
         let bits = Holes::bits(holes, rect.area()).expect("a record of this job");
         (self.add_to_digest)(&sums, digest_of_holes(rect, &bits))
     }

@@ -10,6 +10,7 @@
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image`, `sample` | Features and annotations, to learn from; how to find an image's data |
 //! | [`codec`], [`report`] | The bytes of records, and the events that clients see |
+//! | [`uniform`] | Shortcuts for tiles without data |
 //! | [`simd`], [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
 //!
 //! Nothing here knows of files, sockets, threads or time.
@@ -22,6 +23,7 @@ pub mod controller;
 pub mod graph;
 pub mod report;
 pub mod simd;
+pub mod uniform;
 
 mod dense;
 mod grid;

@@ -154,6 +154,9 @@ pub struct Needs {
     pub state_bytes: u64,
     /// The most bytes in all the borders of one record.
     pub border_bytes: u64,
+    /// So many of those only a *host* may have, and [few tiles are hosts](Needs::hosts_among).
+    #[serde(default)]
+    pub host_border_bytes: u64,
     /// The most bytes in the note and the output of one record.
     pub output_bytes: u64,
     /// The most bytes in any tiles' [transient sums](Step::transient_sums) once merged. With 0, no step may have any.
@@ -174,6 +177,11 @@ pub struct Needs {
 }
 
 impl Needs {
+    /// The most hosts among so many tiles with consecutive numbers.
+    pub fn hosts_among(tiles: u64) -> u64 {
+        tiles.min(tiles / 8 + 2 * u64::from(tiles.max(1).ilog2()) + 4)
+    }
+
     /// The rounds whose states the controller in a round is given.
     pub fn controller_states(&self, round: Round) -> Range<Round> {
         round.saturating_sub(self.older_states).saturating_sub(1)..round

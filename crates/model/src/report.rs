@@ -79,7 +79,15 @@ pub struct Digest(pub [u128; 2]);
 impl Digest {
     /// Of one tile's answer, and of something that says which tile it is.
     pub fn of(place: &[u8], answer: &[u8]) -> Digest {
-        let hash = blake3::Hasher::new().update(place).update(answer).finalize();
+        Digest::of_hash(blake3::Hasher::new().update(place).update(answer).finalize())
+    }
+
+    /// The same for an answer that is `count` times one byte.
+    pub fn of_repeated(place: &[u8], byte: u8, count: usize) -> Digest {
+        Digest::of_hash(crate::uniform::hash(place, byte, count))
+    }
+
+    fn of_hash(hash: blake3::Hash) -> Digest {
         let halves = hash.as_bytes().as_chunks().0;
         Digest([0, 1].map(|i| u128::from_le_bytes(halves[i])))
     }

@@ -7,7 +7,9 @@ use seamline_model::{Label, Rect, codec};
 
 /// From each date's labels, row by row, and the gap inside the tile.
 pub(crate) fn encode(labels: &[Vec<Label>], gap: f32) -> Bytes {
-    let of_date = |labels: &Vec<Label>| output::record(History::default(), Vec::<()>::new(), (), gap, labels).output;
+    let of_date = |labels: &Vec<Label>| {
+        output::record(History::default(), Vec::<()>::new(), (), gap, output::Labels::Solved(labels)).output
+    };
     codec::encode(&Vec::from_iter(labels.iter().map(of_date)))
 }
 

@@ -165,7 +165,8 @@ impl Updating {
             record.note.labeling.pixels = solver.restore_note(&old.proof, survey);
         }
         let labels = labels.within(rect);
-        record.output = output::record::<(), ()>(History::default(), Vec::new(), (), 0.0, &labels).output;
+        record.output =
+            output::record::<(), ()>(History::default(), Vec::new(), (), 0.0, output::Labels::Solved(&labels)).output;
         record.note.phase = Phase::Awake(Box::new(Awake {
             has_changed: call.is_none(),
             has_visited: call.is_some(),

@@ -227,6 +227,14 @@ impl Canvas<'_> {
             }
             None => {}
         }
+        if matches!(task, Task::LabelGrid(_)) && conditionals.is_none() && model.map.is_void(output, rect) {
+            if let Some(section) = &mut self.section {
+                section.add(&model.map, tile, output, 0);
+                section.count(rect, &[], None);
+            }
+            let blocks = self.encoder.add_blank(rect, self.origin).map_err(|cause| self.output.failed(cause))?;
+            return blocks.into_iter().try_for_each(emit);
+        }
         if let Task::LabelGrid(_) = task {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
             if let Some(section) = &mut self.section {

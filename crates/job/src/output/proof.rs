@@ -358,10 +358,10 @@ impl SectionWriter {
         }
     }
 
-    /// Takes the labels of a tile. It must get those of all or of none.
+    /// Takes the labels of a tile, which may be left out if it has no data. It must get those of all or of none.
     pub fn count(&mut self, tile: Rect, labels: &[Label], hole: Option<Label>) {
         let tally = self.tally.get_or_insert_default();
-        if begins_in(tile, self.part) {
+        if begins_in(tile, self.part) && !labels.is_empty() {
             tally.add(&Tally::of(tile, labels, hole));
         }
     }

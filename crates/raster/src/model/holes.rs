@@ -5,6 +5,7 @@
 //! holes can be found again in any copy of the grid, such as an upload.
 
 use seamline_model::planes::{Reader, Rim};
+use seamline_model::uniform::Memo;
 use seamline_model::{Grid, InputError, Planes, Rect};
 
 use super::Edges;
@@ -71,16 +72,28 @@ impl Holes {
         if !grid.may_have_holes(rect) {
             return Ok(Vec::new());
         }
-        let (is_void, mut planes) =
-            (grid.is_void(rect)?, Planes { reader: Reader::Holes, ..Planes::with_rim(Rim::Unwanted) });
-        let mut holes = vec![is_void; rect.area()];
-        for part in rects::parts(rect, 256, 256).filter(|_| !is_void) {
+        if grid.is_void(rect)? {
+            return Ok(Holes::everywhere(rect.area()));
+        }
+        let mut planes = Planes { reader: Reader::Holes, ..Planes::with_rim(Rim::Unwanted) };
+        let mut holes = vec![false; rect.area()];
+        for part in rects::parts(rect, 256, 256) {
             grid.planes(part, &mut planes)?;
             rects::copy((&planes.scores.holes(), part), (&mut holes, rect), 1);
         }
-        let bits = bits_of(&holes);
+        Ok(Holes::compressed(&holes))
+    }
+
+    /// What is [found](Holes::find) for so many pixels if none has data.
+    pub fn everywhere(pixels: usize) -> Vec<u8> {
+        thread_local!(static FOUND: Memo<usize, Vec<u8>> = const { Memo::empty() });
+        FOUND.with(|memo| memo.get(pixels, || Holes::compressed(&vec![true; pixels])))
+    }
+
+    fn compressed(holes: &[bool]) -> Vec<u8> {
+        let bits = bits_of(holes);
         let is_whole = bits.iter().all(|&byte| byte == 0);
-        Ok(if is_whole { Vec::new() } else { zstd::bulk::compress(&bits, 1).expect("there is memory") })
+        if is_whole { Vec::new() } else { zstd::bulk::compress(&bits, 1).expect("there is memory") }
     }
 
     /// The bits of so many pixels, if some holes were `found` among them.

@@ -374,7 +374,7 @@ impl Grid for ScoredGrid {
     }
 
     fn may_have_holes(&self, rect: Rect) -> bool {
-        !self.scores.valid(rect).is_ok_and(|valid| valid.is_none())
+        self.is_void(rect) == Ok(true) || !self.scores.valid(rect).is_ok_and(|valid| valid.is_none())
     }
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {

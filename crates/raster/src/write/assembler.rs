@@ -5,15 +5,18 @@ use std::io;
 
 use seamline_model::Rect;
 
-use super::Content;
+use super::{Content, blank};
 use crate::rects;
+
+/// Those of a block, unless all are blank.
+type Values = Option<Vec<u8>>;
 
 pub(super) struct BlockAssembler {
     pub extent: Rect,
     side: usize,
     content: Content,
     /// By first row and column: the values so far, and how many pixels are still to come.
-    unfinished: HashMap<(u64, u64), (Vec<u8>, usize)>,
+    unfinished: HashMap<(u64, u64), (Values, usize)>,
     pixels_to_come: usize,
 }
 
@@ -22,21 +25,23 @@ impl BlockAssembler {
         BlockAssembler { extent, side, content, unfinished: HashMap::new(), pixels_to_come: extent.area() }
     }
 
-    /// Gives `take` each block that this completes. A block is square, and blank where it overhangs.
+    /// Gives `take` each block that this completes. A block is square, and blank where it overhangs. `None` stands for
+    /// values that are all blank, and takes no time for each pixel.
     pub fn add(
         &mut self,
         rect: Rect,
-        values: &[u8],
-        mut take: impl FnMut(Rect, Vec<u8>) -> io::Result<()>,
+        values: Option<&[u8]>,
+        mut take: impl FnMut(Rect, Values) -> io::Result<()>,
     ) -> io::Result<()> {
         let (side, shared) = (self.side, |a: Rect, b| a.intersection(b).map_or(0, Rect::area));
         self.pixels_to_come -= rect.area();
         for block in rects::cells(rect, side, side) {
             let key = (block.top, block.left);
-            let blank =
-                || (self.content.blank().repeat(block.area() * self.content.bands()), shared(block, self.extent));
-            let (mut held, missing) = self.unfinished.remove(&key).unwrap_or_else(blank);
-            rects::copy((values, rect), (&mut held, block), self.content.pixel_bytes());
+            let (mut held, missing) = self.unfinished.remove(&key).unwrap_or((None, shared(block, self.extent)));
+            if let Some(values) = values {
+                let held = held.get_or_insert_with(|| blank::values(self.content, block));
+                rects::copy((values, rect), (held, block), self.content.pixel_bytes());
+            }
             match missing - shared(block, rect) {
                 0 => take(block, held)?,
                 missing => drop(self.unfinished.insert(key, (held, missing))),

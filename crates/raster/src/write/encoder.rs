@@ -42,17 +42,26 @@ impl Encoder {
     /// Takes the pixels of `rect`, and gives the blocks that they complete. What lies outside the piece is left out.
     /// `rect` is in the coordinates of a larger image, in which the result begins at `origin`.
     pub fn add<T: bytemuck::Pod>(&mut self, rect: Rect, origin: (u64, u64), values: &[T]) -> io::Result<Vec<Block>> {
+        let values: &[u8] = bytemuck::cast_slice(values);
+        assert_eq!(values.len(), rect.area() * self.output.product.content.pixel_bytes(), "values for each pixel");
+        self.take(rect, origin, Some(values))
+    }
+
+    /// The same for pixels of which none has data.
+    pub fn add_blank(&mut self, rect: Rect, origin: (u64, u64)) -> io::Result<Vec<Block>> {
+        self.take(rect, origin, None)
+    }
+
+    fn take(&mut self, rect: Rect, origin: (u64, u64), values: Option<&[u8]>) -> io::Result<Vec<Block>> {
         let pixel_bytes = self.output.product.content.pixel_bytes();
-        let mut values: &[u8] = bytemuck::cast_slice(values);
-        assert_eq!(values.len(), rect.area() * pixel_bytes, "values for each pixel");
         let piece = Rect { top: origin.0 + self.piece.top, left: origin.1 + self.piece.left, ..self.piece };
         let Some(part) = rect.intersection(piece) else { return Ok(Vec::new()) };
-        let mut cut = Vec::new();
-        if part != rect {
-            cut.resize(part.area() * pixel_bytes, 0);
+        let cut = values.filter(|_| part != rect).map(|values| {
+            let mut cut = vec![0; part.area() * pixel_bytes];
             rects::copy((values, rect), (&mut cut, part), pixel_bytes);
-            values = &cut;
-        }
+            cut
+        });
+        let values = cut.as_deref().or(values);
         let top = part.top - origin.0 - self.file_origin.0;
         let left = part.left - origin.1 - self.file_origin.1;
         let part = Rect { top, left, ..part };
@@ -62,9 +71,10 @@ impl Encoder {
                 let mut blocks = Vec::new();
                 assembler.add(part, values, |chunk @ Rect { top, left, .. }, values| {
                     if chunk.intersection(self.piece).is_some_and(|chunk| self.output.is_written(chunk)) {
-                        let encode = || zarr::encode_chunk(&values, &self.output.product);
-                        let blank = blank::encoded(&self.output.product, Format::Zarr, &values, encode);
-                        let bytes = blank.unwrap_or_else(|| encode().into());
+                        let product = &self.output.product;
+                        let values = blank::with_data(product, values);
+                        let encode = |values: &[u8]| zarr::encode_chunk(values, product);
+                        let bytes = blank::encoded(product, Format::Zarr, (chunk, values.as_deref()), encode);
                         blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     }
                     Ok(())

@@ -41,35 +41,34 @@ impl Pyramid {
         Pyramid { product: product.clone(), goes_on: levels.end < extents(product).len(), levels, assemblers }
     }
 
-    /// Takes pixels of its first level, and gives the blocks that they complete.
-    pub fn add(&mut self, rect: Rect, values: &[u8]) -> io::Result<Vec<Block>> {
+    /// Takes pixels of its first level, and gives the blocks that they complete. `None` stands for blank ones.
+    pub fn add(&mut self, rect: Rect, values: Option<&[u8]>) -> io::Result<Vec<Block>> {
         let mut blocks = Vec::new();
         self.add_to(self.levels.start, rect, values, &mut blocks)?;
         Ok(blocks)
     }
 
-    fn add_to(&mut self, level: usize, rect: Rect, values: &[u8], blocks: &mut Vec<Block>) -> io::Result<()> {
+    fn add_to(&mut self, level: usize, rect: Rect, values: Option<&[u8]>, blocks: &mut Vec<Block>) -> io::Result<()> {
         let Some(assembler) = self.assemblers.get_mut(level - self.levels.start) else {
-            blocks.push(Block(BlockKind::Overview { rect, pixels: values.to_vec().into() }));
+            let pixels = values.map_or_else(|| blank::values(self.product.content, rect), <[u8]>::to_vec).into();
+            blocks.push(Block(BlockKind::Overview { rect, pixels }));
             return Ok(());
         };
         let has_overview = level + 1 < self.levels.end || self.goes_on;
         let extent = assembler.extent;
         let mut halves = Vec::new();
         assembler.add(rect, values, |block, values| {
-            let blank = blank::encoded(&self.product, Format::Tiff, &values, || compress(&self.product, &values));
-            let is_blank = blank.is_some();
-            let bytes = blank.unwrap_or_else(|| compress(&self.product, &values).into());
+            let values = blank::with_data(&self.product, values);
+            let encode = |values: &[u8]| compress(&self.product, values);
+            let bytes = blank::encoded(&self.product, Format::Tiff, (block, values.as_deref()), encode);
             blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
             if has_overview {
                 let part = block.intersection(extent).expect("a block has pixels");
-                let half_bytes = halved(part).area() * self.product.content.pixel_bytes();
-                let half = if is_blank { values[..half_bytes].to_vec() } else { shrink(&self.product, part, &values) };
-                halves.push((halved(part), half));
+                halves.push((halved(part), values.map(|values| shrink(&self.product, part, &values))));
             }
             Ok(())
         })?;
-        halves.iter().try_for_each(|(rect, values)| self.add_to(level + 1, *rect, values, blocks))
+        halves.iter().try_for_each(|(rect, values)| self.add_to(level + 1, *rect, values.as_deref(), blocks))
     }
 
     pub fn is_complete(&self) -> bool {

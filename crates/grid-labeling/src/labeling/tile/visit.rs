@@ -15,7 +15,7 @@ use crate::cells::Advice;
 use crate::certificate::Certificate;
 use crate::flats::{FlatBlocks, Openings};
 use crate::interior::{Interior, Solved, Start};
-use crate::output::{self, History};
+use crate::output::{self, History, Labels};
 use crate::schedule::{Effort, Moves, share};
 use crate::seam::{Border, End, Seam, SeamSums, Share, Trust, in_order};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, FINE_BITS};
@@ -97,7 +97,7 @@ impl<'a, W: Word> Task<'a, W> {
         self.solver.grid.planes(Rect { height: 1, width: 1, ..self.rect }, &mut hole)?;
         let ceiling = (hole.ceiling() << self.solver.units.score_shift()) * self.rect.area() as i64;
         let note = Note { standing: self.standing_after(Visit::First), ceiling, ..Note::default() };
-        let record = self.seal(self.turn.record.borders.clone(), note, 0.0, &vec![0; self.rect.area()], None)?;
+        let record = self.seal(self.turn.record.borders.clone(), note, 0.0, Labels::Void(self.rect.area()), None)?;
         Ok(Step { record, kept: Bytes::new(), summary: None, is_lift: false })
     }
 
@@ -384,7 +384,7 @@ impl<'a, W: Word> Task<'a, W> {
         }
         let gap = solved.gap as f32 / (energy - solved.gap).max(1) as f32;
         let advice = self.turn.advice.clone().filter(|_| plan.visit == Visit::Lift);
-        self.seal(borders.collect(), note, gap, &solved.labels, advice)
+        self.seal(borders.collect(), note, gap, Labels::Solved(&solved.labels), advice)
     }
 
     /// Adds the output, with its receipt.
@@ -393,10 +393,10 @@ impl<'a, W: Word> Task<'a, W> {
         borders: Vec<Border>,
         note: Note,
         gap: f32,
-        labels: &[Label],
+        labels: Labels<'_>,
         advice: Option<Bytes>,
     ) -> Result<Record, InputError> {
-        let note = Note { digest: output::digest_of(self.rect, labels), ..note };
+        let note = Note { digest: labels.digest(self.rect), ..note };
         let before = output::history(&self.turn.record.output).unwrap_or_default();
         let history = History::after(before, self.turn.round, &self.turn.directive, advice);
         let mut record = output::record(history, borders, note, gap, labels);

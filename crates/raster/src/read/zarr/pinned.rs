@@ -4,7 +4,8 @@
 //! store that is not asked for each. Instead one absent file in each row of files is a *sentinel*, whose reader lists
 //! the row and counts its files. In a manifest of [strips](super::strips), each strip has one.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use seamline_io::memory::{self, Reservation};
@@ -14,12 +15,10 @@ use seamline_store::{ListedFile, Place, Stamp};
 use super::census::{Head, Part, STAMP_BYTES};
 use super::grid::{File, FileGrid, Span};
 use super::json::metadata;
-use super::strips::{STRIP_FILES, Strip, StripPlace};
+use super::strips::{SENTINELS_IN_A_ROW, STRIP_FILES, Strip, StripPlace};
 use crate::manifest::{self, Manifest, Parts, Recent};
 use crate::read::Version;
-
-/// A process remembers so many rows that it has counted.
-const COUNTED_KEPT: usize = 64;
+use crate::side_by_side;
 
 /// It remembers the stamps of so many strips, or of so many for each layer if that is more.
 const STRIPS_KEPT: usize = 1024;
@@ -27,6 +26,17 @@ const STRIPS_KEPT_FOR_A_LAYER: usize = 48;
 
 /// The stamps of a strip's files, by their offsets. The first thread that wants them lists them, while the others wait.
 type StripSlot = Arc<Mutex<Option<(Vec<Stamp>, Reservation)>>>;
+
+thread_local! {
+    static TRUSTS_SENTINELS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Asks which files are absent without listing any row or strip. That is for finding samples, which no answer's truth rests on.
+pub(in crate::read) fn without_sentinels<T>(ask: impl FnOnce() -> T) -> T {
+    let (outer, answer) = (TRUSTS_SENTINELS.replace(true), ask());
+    TRUSTS_SENTINELS.set(outer);
+    answer
+}
 
 /// What the manifest says of a file.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,10 +55,12 @@ pub(super) struct Pinned {
     solved: Span,
     has_strips: bool,
     listed_strips: Recent<StripPlace, StripSlot>,
+    /// The strips that have been listed for their sentinels.
+    checked_strips: Mutex<BTreeSet<StripPlace>>,
     parts: Parts<Part>,
     pub longest_bytes: u64,
     /// By layer and row.
-    counted: Recent<[u64; 2], Arc<Mutex<bool>>>,
+    counted: Mutex<BTreeMap<[u64; 2], Arc<Mutex<bool>>>>,
     /// The listed stamp of each file whose bytes have been found to be the pinned ones.
     verified: Mutex<BTreeMap<File, Stamp>>,
 }
@@ -64,6 +76,7 @@ impl Pinned {
             solved,
             has_strips: head.has_strips,
             listed_strips: Mutex::default(),
+            checked_strips: Mutex::default(),
             grid,
             span,
             parts,
@@ -169,7 +182,9 @@ impl Pinned {
             stamp[..STAMP_BYTES].copy_from_slice(&part.stamps[place * STAMP_BYTES..][..STAMP_BYTES]);
             return Ok(Pin::Present(u64::from_le_bytes(stamp).into()));
         }
-        if let Ok(place) = part.sentinels.binary_search_by_key(&number, |&(number, _)| number) {
+        if let Ok(place) = part.sentinels.binary_search_by_key(&number, |&(number, _)| number)
+            && !TRUSTS_SENTINELS.get()
+        {
             self.count_line(file, part.sentinels[place].1)?;
         }
         Ok(Pin::Absent)
@@ -185,10 +200,36 @@ impl Pinned {
         if strip.has(offset) {
             return Ok(false);
         }
-        if self.vouches_for_absence() && (!solved.contains(&offset) || strip.sentinel(place, solved) == Some(offset)) {
+        if !self.vouches_for_absence() || TRUSTS_SENTINELS.get() {
+            return Ok(true);
+        }
+        if !solved.contains(&offset) {
             self.stamp_in_strip(file)?;
+        } else if strip.sentinel(place, solved) == Some(offset) {
+            self.check_sentinels_beside(place, offset)?;
         }
         Ok(true)
+    }
+
+    /// Lists a strip, and at the same time those whose sentinels lie in a row with its own, since they are asked for next.
+    fn check_sentinels_beside(&self, own: StripPlace, offset: u64) -> Result<(), InputError> {
+        let is_checked = |place: &StripPlace| self.checked_strips.lock().unwrap().contains(place);
+        if is_checked(&own) {
+            return Ok(());
+        }
+        let is_in_the_row = |&place: &StripPlace| {
+            let solved = self.grid.offsets_in(place, &self.solved);
+            !solved.is_empty() && self.pinned_strip(place).is_ok_and(|it| it.sentinel(place, solved) == Some(offset))
+        };
+        let first = own.line - own.line % SENTINELS_IN_A_ROW;
+        let row = (first..first + SENTINELS_IN_A_ROW).map(|line| StripPlace { line, ..own });
+        let row = Vec::from_iter(row.filter(|place| *place == own || (is_in_the_row(place) && !is_checked(place))));
+        let check = |&place: &StripPlace| {
+            self.stamp_in_strip(self.grid.file_in(place, offset))?;
+            self.checked_strips.lock().unwrap().insert(place);
+            Ok(())
+        };
+        side_by_side(&row, row.len(), check).map(drop)
     }
 
     fn pinned_strip(&self, place: StripPlace) -> Result<Strip, InputError> {
@@ -257,7 +298,7 @@ impl Pinned {
     }
 
     fn count_line(&self, sentinel: File, expected: u64) -> Result<(), InputError> {
-        let slot = manifest::recent(&self.counted, self.grid.line_number(sentinel), COUNTED_KEPT);
+        let slot = self.counted.lock().unwrap().entry(self.grid.line_number(sentinel)).or_default().clone();
         let mut is_counted = slot.lock().unwrap();
         if !*is_counted {
             let (array, count) = (self.grid.array_of(sentinel), Mutex::new(0));

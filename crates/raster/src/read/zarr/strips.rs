@@ -12,6 +12,9 @@ use twox_hash::XxHash3_64;
 /// The files of a strip. With the shorter numbers whose names sort between theirs, they fit on a store's page.
 pub(super) const STRIP_FILES: u64 = 512;
 
+/// So many neighbouring strips have their sentinels at the same offset, so that one wait for the store does for all.
+pub(super) const SENTINELS_IN_A_ROW: u64 = 32;
+
 const WORDS: usize = STRIP_FILES as usize / 64;
 
 /// A strip's number within its part, its sum and its bits.
@@ -72,10 +75,11 @@ impl Strip {
         })
     }
 
-    /// The absent file among some offsets whose reader checks the strip. It lies elsewhere in each strip, so that no one
-    /// node has them all.
+    /// The absent file among some offsets whose reader checks the strip. Each [row](SENTINELS_IN_A_ROW) of them lies
+    /// elsewhere, so that no one node has them all.
     pub fn sentinel(&self, place: StripPlace, offsets: Range<u64>) -> Option<u64> {
-        let first = offsets.start + place.hash_with(0).checked_rem(offsets.end.saturating_sub(offsets.start))?;
+        let row = StripPlace { line: place.line / SENTINELS_IN_A_ROW, ..place };
+        let first = offsets.start + row.hash_with(0).checked_rem(offsets.end.saturating_sub(offsets.start))?;
         (first..offsets.end).chain(offsets.start..first).find(|&offset| !self.has(offset))
     }
 

@@ -20,4 +20,9 @@ A worker that runs only sleeping shards holds nothing that the store lacks, so i
 ## What a job took
 The nodes add up their tasks' times, and the ledger has the sum with each round. That is work, and not rent: it leaves out idle cores, and includes the waits for input. What a dead leader was told since its last round is lost.
 
-**What is left.** The summary has no count of requests, and `seamline_workers_wanted` does not know the store's rate. Both need the reader of the input to count by job.
+Requests are counted where they go onto the wire, repeats included, by a meter that travels with the work's pulse. The planner notes it with each block, so that what is fetched ahead for a huge job is not charged to a small one beside it.
+
+## A store that refuses
+A throttled job's tasks take longer for each thread that is added, so by their time it wanted ever more workers. While one request in a hundred is refused, it now counts for 1.2 times the cores that its tiles really compute on. No autoscaler has been run against that.
+
+**What is left.** The count leaves out the submission, the publishing and the results, and one process has none.

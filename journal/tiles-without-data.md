@@ -21,9 +21,12 @@ That frame then took 39 s on six threads, and 150 µs of CPU a tile, everything 
 ## Admission
 A node must hold one shard of the worst data, and every tile was counted like the one that hosts the whole tree. Only one tile in 64 hosts anything, but the numbering does not follow the tree's squares, so the provable bound is one in eight and a few. `Needs::host_border_bytes` is the part that only hosts have. It is a part and not a second total, so that a wrapper which enlarges the borders stays safe without knowing of it.
 
+With that, the frame of 180 classes has 65,536 shards on nodes of 8 threads and 18 GiB, where it had 73,986. Its dry run takes 21 s.
+
 ## Reloads
 A node read at most 64 MB of logs at a time, which is three shards of a country. But a runner sets the memory for its log aside before it asks, so that was counted twice. Its readings no longer wait for the reader's memory, and a quarter of the room for tiles is the limit. No job has been timed with that.
 
 ## What is left
+- The whole frame has not been run to its map. `benches/empty_frame.py` is for that.
 - The runtime still has a record, a note and an output for each such tile: about 290 bytes in the log and 900 in memory. Only the first option above removes that.
 - Every piece of the map is painted and has a leaf in the proof, even if it is blank, and a chunk with one tile of data is compressed whole.

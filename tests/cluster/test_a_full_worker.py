@@ -2,14 +2,11 @@
 
 import subprocess
 
-import pytest
-
 import jobs
 import network
 import rig
 
 
-@pytest.mark.known_bug("T703", fails_with="no room to remember this job")
 def test_a_busy_small_worker_has_no_job_refused_that_the_idle_cluster_takes(up, tmp_path):
     cluster = up(1, "--memory", "2GiB", "--disk", "100GiB")
     options = {

@@ -1,14 +1,11 @@
 """A job that needs most of the disks waits only for jobs that are really in its way."""
 
-import pytest
-
 import rig
 import users
 
 ENDLESS = {"tile": 16, "tolerance": 0, "max_rounds": 100_000, "patience": 100_000}
 
 
-@pytest.mark.known_bug("C401", fails_with="where False = <function within")
 def test_a_tiny_job_that_never_ends_keeps_no_large_one_waiting(up, tmp_path):
     cluster = up(3, "--memory", "1GiB", "--disk", "1GiB")
     model = rig.write_frustrated(tmp_path, 96, seed=1)

@@ -60,11 +60,11 @@ def test_a_dry_run_foretells_the_refusal_of_an_upload(up, tmp_path):
     assert foretold.returncode == outcome.returncode
 
 
-@pytest.mark.known_bug("G2", fails_with="assert 0 == 3")
-def test_a_job_whose_shards_would_fill_the_nodes_is_refused(up):
+def test_a_job_gets_no_more_shards_than_the_nodes_can_list(up):
+    """Beside its own tiles, a leader was measured to hold 7.5 kB for each of a job's shards."""
     cluster = up(3, "--memory", "256MiB", "--disk", "4GiB")
     command = ("label", "mosaic:440x440", "--tile", 2, "--shards", 100_000, "--dry-run")
-    assert jobs.run(*command, "--cluster", cluster.folder).returncode == 3
+    assert cluster.ask(*command)[0]["shards"] * 7500 < (256 << 20) / 2
 
 
 @pytest.mark.known_bug("Q14", fails_with="refused: the job needs")

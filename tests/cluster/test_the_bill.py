@@ -2,6 +2,9 @@
 
 import subprocess
 
+import numpy as np
+import zarr
+
 import jobs
 import network
 import rig
@@ -13,6 +16,32 @@ def test_a_job_that_is_capped_at_one_core_runs_on_one_node_and_tells_its_work(up
     assert done["digest"] == jobs.label(model).done["digest"]
     assert 0 < done["stats"]["core_seconds"] <= done["stats"]["seconds"]
     assert "--max-cores is for a job on a cluster" in jobs.run("label", model, "--max-cores", 1, "--dry-run").stderr
+
+
+def test_a_job_tells_its_requests_for_its_input_and_its_logs(up, real_s3, monkeypatch, tmp_path):
+    for name, value in real_s3.env().items():
+        monkeypatch.setenv(name, value)
+    logits = np.random.default_rng(1).normal(size=(5, 256, 256)).astype(np.float32)
+    zarr.create_array(tmp_path / "in/a.zarr", data=logits, chunks=(5, 32, 32), dimension_names=["band", "y", "x"])
+    real_s3.upload(tmp_path / "in")
+    cluster = up(1, "--store", f"{real_s3.url}/cluster", "--allow-read", f"{real_s3.url}/a.zarr")
+    words = (
+        "--scores",
+        "logits",
+        "--trust-input",
+        "--tile",
+        32,
+        "--tolerance",
+        0,
+        "--max-rounds",
+        8,
+        "--rounds-ahead",
+        1,
+    )
+    done = cluster.ask("label", f"{real_s3.url}/a.zarr", *words, "-o", tmp_path / "map.npy")[-1]
+    # A node tells its counts after each saved round at the latest, so only those of the last rounds may be missing.
+    assert done["round"] == 8
+    assert done["stats"]["requests"]["reads"] >= 32 and done["stats"]["requests"]["writes"] >= 4
 
 
 def test_an_idle_worker_exits_by_itself(up, tmp_path):

@@ -32,6 +32,18 @@ struct Signs {
     /// The files that it has opened, while somebody [wants to know](noting_files).
     opened: Arc<Mutex<Option<BTreeSet<PathBuf>>>>,
     can_wait: bool,
+    meter: Arc<Meter>,
+}
+
+/// The requests to stores that some work has made, repeats included, since they were last taken.
+#[derive(Debug, Default)]
+pub struct Meter {
+    /// Those for an object.
+    pub reads: AtomicU64,
+    /// The dearer ones, among which are listings.
+    pub writes: AtomicU64,
+    /// Those of either kind that the store was too busy for.
+    pub refusals: AtomicU64,
 }
 
 /// What one piece of work has of the memory for opening files, on all its threads.
@@ -49,9 +61,19 @@ impl Pulse {
         CURRENT.with_borrow(Clone::clone).unwrap_or_default()
     }
 
-    /// That of work which nobody waits for yet, so that its requests may let others go first.
-    pub fn of_work_ahead() -> Pulse {
-        Pulse(Arc::new(Signs { can_wait: true, ..Signs::default() }))
+    /// That of work whose requests are counted by a meter.
+    pub fn metered(meter: Arc<Meter>) -> Pulse {
+        Pulse(Arc::new(Signs { meter, ..Signs::default() }))
+    }
+
+    /// The same for work which nobody waits for yet, so that its requests may let others go first.
+    pub fn of_work_ahead(meter: Arc<Meter>) -> Pulse {
+        Pulse(Arc::new(Signs { can_wait: true, meter, ..Signs::default() }))
+    }
+
+    /// What counts its requests.
+    pub fn meter(&self) -> Arc<Meter> {
+        self.0.meter.clone()
     }
 
     /// Whether it is that [of work ahead](Pulse::of_work_ahead).

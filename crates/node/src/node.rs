@@ -311,6 +311,10 @@ impl Surroundings for Cluster {
         crate::quarantine::stalled_bytes()
     }
 
+    fn take_consumption(&mut self) -> Vec<(JobId, seamline_protocol::Consumption)> {
+        self.open_jobs.iter().filter_map(|(&job, subject)| Some((job, subject.take_consumption()?))).collect()
+    }
+
     fn blocked_tasks(&self) -> Vec<JobId> {
         let blocked = self.open_jobs.iter().map(|(&job, subject)| std::iter::repeat_n(job, subject.blocked_tasks()));
         let blocked: Vec<JobId> = blocked.flatten().collect();

@@ -169,6 +169,11 @@ impl Mount {
         (task(), self.waited.swap(0, Relaxed))
     }
 
+    /// How far the task under way has come.
+    fn now(&self) -> Micros {
+        self.began.load(Relaxed) + self.spent.load(Relaxed) + self.waited.load(Relaxed)
+    }
+
     /// The program that a node on this machine gets.
     pub fn open(self: &Arc<Self>, source: &Arc<Source>) -> Result<Arc<dyn Program>, InputError> {
         let opened = Opened { mount: self.clone(), source: source.clone() };
@@ -187,7 +192,7 @@ impl Opened {
     /// Asks the store for a tile's input, and says how long that will take.
     fn fetch(&self, tile: TileId, round: Round) -> Micros {
         let (Some((watershed, _)), mount) = (self.source.watershed.get(), &self.mount) else { return 0 };
-        let now = mount.began.load(Relaxed) + mount.spent.load(Relaxed) + mount.waited.load(Relaxed);
+        let now = mount.now();
         mount.fetches.lock().expect("one thread runs a seed").fetch(now, watershed.chunks(tile, round)) - now
     }
 
@@ -246,7 +251,9 @@ impl seamline_model::Wrapper for Opened {
     }
 
     fn expect(&self, tile: TileId, round: Round) {
-        self.fetch(tile, round);
+        if let (Some((watershed, _)), mount) = (self.source.watershed.get(), &self.mount) {
+            mount.fetches.lock().expect("one thread runs a seed").announce(mount.now(), watershed.chunks(tile, round));
+        }
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

@@ -36,6 +36,7 @@ const LEARNING: Needs = Needs {
     workspace_bytes: 16 << 20,
     state_bytes: 64 * 64 * 720,
     border_bytes: 4 * 64 * 60,
+    host_border_bytes: 0,
     output_bytes: 40_000,
     sums_bytes: 80_000,
     decision_bytes: 120_000,
@@ -75,9 +76,12 @@ const PATIENCE: Micros = 300 * SECOND;
 /// A cluster, a job and some trouble.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Trial {
-    /// One-core machines of 4 GiB.
+    /// Machines with 4 GiB for each core.
     #[arg(long, default_value_t = 400)]
     pub nodes: usize,
+    /// The cores of each.
+    #[arg(long, default_value_t = 1)]
+    pub threads: u32,
     /// The side of the square model, in pixels.
     #[arg(long, default_value_t = 200_000)]
     pub side: u64,
@@ -263,7 +267,7 @@ impl Trial {
         let stored = source.watershed.get().map(|(watershed, _)| watershed.stored_chunks());
         let mut course = self.begin(source);
         let speeds = course.cluster.hosts.iter().map(|host| 100.0 / host.hardware.slowness_percent as f64);
-        let ideal = (work as f64 / speeds.sum::<f64>()) as Micros;
+        let ideal = (work as f64 / speeds.sum::<f64>() / f64::from(self.threads)) as Micros;
         for kill in 0..self.kills {
             course.cluster.alarm(WARM_UP + course.dice.among(ideal / 10..=ideal * 9 / 10), Alarm::Kill(kill));
         }
@@ -410,8 +414,8 @@ impl Trial {
             machine,
             address,
             engine,
-            threads: 1,
-            memory: MEMORY,
+            threads: self.threads,
+            memory: MEMORY * u64::from(self.threads),
             disk: DISK,
             role: if self.core.is_some_and(|core| number >= core) { Role::Worker } else { Role::Core },
         };

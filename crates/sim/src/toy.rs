@@ -265,6 +265,7 @@ impl Program for Toy {
             workspace_bytes: 10_000,
             state_bytes: self.state_bytes,
             border_bytes: seams_max * self.border_bytes,
+            host_border_bytes: 0,
             output_bytes: 8 + self.output_bytes,
             sums_bytes: 8 * self.sums_words,
             decision_bytes: if self.ballast_bytes > 0 { 2 * self.ballast_bytes + 64 } else { 0 },

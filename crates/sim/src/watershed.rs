@@ -128,6 +128,8 @@ impl Watershed {
 pub struct Fetches {
     /// When each has come, or will.
     arrivals: BTreeMap<TileId, Micros>,
+    /// When each was announced that has not been used since. A real node fetches those just before their turns.
+    announced: BTreeMap<TileId, Micros>,
     by_last_use: VecDeque<TileId>,
     decoded: BTreeSet<TileId>,
     pub count: u64,
@@ -135,12 +137,17 @@ pub struct Fetches {
 }
 
 impl Fetches {
+    pub fn announce(&mut self, now: Micros, chunks: Vec<TileId>) {
+        chunks.into_iter().for_each(|chunk| _ = self.announced.entry(chunk).or_insert(now));
+    }
+
     /// Asks for those of some chunks that it lacks, and says when all will be there.
     pub fn fetch(&mut self, now: Micros, chunks: Vec<TileId>) -> Micros {
         let mut last = now;
         for chunk in chunks {
             self.count += u64::from(!self.arrivals.contains_key(&chunk));
-            last = last.max(*self.arrivals.entry(chunk).or_insert(now + LATENCY));
+            let asked = self.announced.remove(&chunk).unwrap_or(now);
+            last = last.max(*self.arrivals.entry(chunk).or_insert(asked + LATENCY));
             self.by_last_use.retain(|&other| other != chunk);
             self.by_last_use.push_back(chunk);
             for oldest in self.by_last_use.drain(..self.by_last_use.len().saturating_sub(CHUNKS_KEPT)) {

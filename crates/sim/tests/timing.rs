@@ -6,6 +6,7 @@ use seamline_sim::timing::Trial;
 /// Sixty rounds of half a second on sixteen machines.
 const SHORT_ROUNDS: Trial = Trial {
     nodes: 16,
+    threads: 1,
     side: 3_584,
     rounds: Some(60),
     tile_micros: 40_000,
@@ -166,4 +167,13 @@ fn vanishing_workers_a_third_lost_at_once_and_a_dead_leader_cost_a_fleet_little(
     let (calm, rough) =
         (seconds(fleet.clone()), seconds(Trial { vanishing: true, lost_workers: 8, kills: 1, ..fleet }));
     assert!(rough <= 1.3 * calm, "{calm} s became {rough} s");
+}
+
+/// The job has 2.3 gigapixels with data, and a write costs as much as a second of a core.
+#[test]
+fn a_long_job_makes_few_writes_to_its_store() {
+    let watershed = Trial { watershed: true, side: 65_536, tile_micros: 60_000, ..LONG_ROUND };
+    let trial = Trial { nodes: 4, threads: 8, core: Some(3), store: true, ..watershed };
+    let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(timing.store_requests.1 <= 300, "{timing}");
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -112,6 +113,9 @@ impl Wire {
                 in_pieces(body, moved.clone())
             }
         };
+        let is_read = head.method.is_safe() && !head.uri.query().is_some_and(|query| query.contains("prefix="));
+        let meter = PULSE.try_with(Pulse::meter).unwrap_or_default();
+        if is_read { &meter.reads } else { &meter.writes }.fetch_add(1, Relaxed);
         let request = http::Request::from_parts(head, body).try_into().map_err(failure)?;
         let can_wait = PULSE.try_with(Pulse::can_wait).unwrap_or(false);
         let turn = if let Some(window) = &self.window { Some(window.turn(can_wait, beat).await) } else { None };
@@ -129,7 +133,9 @@ impl Wire {
                 _ = timeout(self.silence, silence) => return Err(standstill()),
             }
         };
-        turn.into_iter().for_each(|turn| turn.end(matches!(answer.status().as_u16(), 429 | 503)));
+        let is_refused = matches!(answer.status().as_u16(), 429 | 503);
+        meter.refusals.fetch_add(is_refused.into(), Relaxed);
+        turn.into_iter().for_each(|turn| turn.end(is_refused));
         let (silence, is_progress) = (self.silence, !answer.status().is_server_error());
         let frames = |body: reqwest::Body| {
             stream::try_unfold(body.into_data_stream(), move |mut parts| async move {

@@ -88,6 +88,9 @@ pub fn of_ending(done: &Value) -> String {
             core_hours.filter(|&hours| hours >= 0.01).map(|hours| format!(", and {hours:.2} core-hours of work"));
         add("time", format!("{seconds:.2} s{}", work.unwrap_or_default()));
     }
+    if let [Some(reads), Some(writes)] = ["reads", "writes"].map(|kind| done["stats"]["requests"][kind].as_u64()) {
+        add("requests", format!("{reads} reads and {writes} writes or listings, until the last round"));
+    }
     add("digest", text(&done["digest"]));
     if let Some(warning) = done["warning"].as_str() {
         add("warning", warning.to_owned());

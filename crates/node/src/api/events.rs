@@ -221,6 +221,9 @@ pub(crate) fn done(status: &JobStatus) -> Option<Value> {
     if !status.core_time.is_zero() {
         event["stats"]["core_seconds"] = json!(status.core_time.as_micros() as f64 / 1e6);
     }
+    if status.requests != Default::default() {
+        event["stats"]["requests"] = json!(status.requests);
+    }
     Some(event)
 }
 

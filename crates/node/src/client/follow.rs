@@ -86,7 +86,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
     async fn listen(&mut self, node: &str) -> Result<Result<Value, Error>, E> {
         let nodes = &self.remote.nodes;
         let request = nodes.request(node, Method::GET, &format!("jobs/{}/events", self.job)).query(&self.position);
-        let mut lines = match nodes.while_alive(node, send(request)).await {
+        let mut lines = match nodes.while_in_touch(node, send(request)).await {
             Ok(response) => Lines { response, buffer: Vec::new(), start: 0 },
             Err(error) => return Ok(Err(error)),
         };

@@ -98,6 +98,8 @@ struct Known {
     direct: HashSet<String>,
     /// The names of the nodes that have answered at each address. A load balancer has several.
     names: HashMap<String, HashSet<String>>,
+    /// How many nodes each node's leader heard, by that node's last answer.
+    nodes_heard: HashMap<String, usize>,
     /// How long a request through a load balancer is waited for, if that is longer than at first.
     balanced_wait: Duration,
 }
@@ -242,6 +244,37 @@ impl Nodes {
         }
     }
 
+    /// The same for work that needs the leader, and that any node can do. A node that is cut off would hold it for 12 s.
+    pub async fn while_in_touch<T>(
+        &self,
+        node: &str,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let cut_off = async {
+            // After a change of leader, one node finds the new one a moment before another does.
+            let mut doubts = 0;
+            while doubts < 2 {
+                sleep(PING_EVERY).await;
+                doubts = if self.is_on_the_small_side(node).await { doubts + 1 } else { 0 };
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.while_alive(node, work) => outcome,
+            () = cut_off => Err(Error::Unavailable(format!("{node} is cut off from the leader"))),
+        }
+    }
+
+    /// Whether another node's leader hears twice as many nodes as this one's did when it last answered.
+    async fn is_on_the_small_side(&self, node: &str) -> bool {
+        let heard = {
+            let known = self.known.lock().unwrap();
+            known.nodes_heard.get(node).copied().filter(|heard| 2 * heard <= known.addresses.len())
+        };
+        let Some(most) = heard.map(|heard| (2 * heard).saturating_sub(1)) else { return false };
+        self.search(most).await.is_some_and(|(other, view)| other != node && nodes_heard(&view) > most)
+    }
+
     /// Ends once a request may lie with a frozen node behind a load balancer, whose other nodes answer the pings. Nothing
     /// tells which node has it, so it is given up if any is down. The next gets twice the time, in case it is only slow.
     async fn until_lost_behind(&self, address: &str) {
@@ -323,6 +356,7 @@ impl Nodes {
         match &answer {
             Ok(view) => {
                 (known.excuse, known.has_heard) = (None, true);
+                known.nodes_heard.insert(node.clone(), nodes_heard(view));
                 known.names.entry(node).or_default().insert(view.name.clone());
             }
             Err(refusal @ Error::Unauthorized(_)) => known.refusal = Some(refusal.clone()),

@@ -104,7 +104,7 @@ impl Remote {
         loop {
             let mut why = self.nodes.excuse().unwrap_or_else(|| "no node answers".into());
             if let Some(node) = self.node(start).await? {
-                let answer = self.nodes.while_alive(&node, self.aloud(&node, attempt(&node)));
+                let answer = self.nodes.while_in_touch(&node, self.aloud(&node, attempt(&node)));
                 let left = self.patience_left(start);
                 let is_cut_off = !self.is_patient && failures >= FAILURES_BEFORE_CUTOFF && left < LAST_ATTEMPTS;
                 let limit = if is_cut_off { left + CUTOFF_GRACE } else { Duration::MAX };

@@ -99,7 +99,7 @@ pub(super) enum PieceStep {
 pub(super) enum Answer {
     Checked(Result<Box<crate::submission::Checked>, Json<Error>>, seamline_job::Authors),
     Opened(Box<Likeness>, Needs),
-    Advanced(Option<Step>),
+    Advanced(Option<Step>, seamline_protocol::Consumption),
     AdvancedSome(Vec<Option<Step>>),
     ReadingBytes(u64),
     Confidence(Vec<f32>),

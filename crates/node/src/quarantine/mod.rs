@@ -213,7 +213,10 @@ impl seamline_model::Wrapper for Isolated {
         let upcoming = std::mem::take(&mut *self.upcoming.lock().unwrap());
         let cache_bytes = self.cache_bytes.load(Ordering::Relaxed);
         match self.subject.call(|| Request::Advance { turn: turn.into(), upcoming: upcoming.clone(), cache_bytes }) {
-            Ok(Answer::Advanced(step)) => Ok(step),
+            Ok(Answer::Advanced(step, consumption)) => {
+                self.subject.note_consumption(consumption);
+                Ok(step)
+            }
             Ok(_) => unreachable!("each request has one kind of answer"),
             Err(Setback::Panic(message)) => resume_unwind(Box::new(message)),
             Err(setback) => Err(setback.of(&format!("in round {}, tile {}", turn.round, turn.tile.0))),

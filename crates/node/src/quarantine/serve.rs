@@ -10,11 +10,12 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_io::pulse::{self, Pulse};
+use seamline_io::pulse::{self, Meter, Pulse};
 use seamline_io::{access, memory};
 use seamline_job::{Blobs, Conditionals, Confidence, Painter, PieceWriter, Spec};
 use seamline_model::{InputError, Program};
 use seamline_protocol::panic_message;
+use seamline_protocol::{Consumption, StoreRequests};
 
 use super::messages::{Answer, Json, News, PieceStep, Request, ToChild, ToNode, inbox, outbox, write};
 use crate::api::Error;
@@ -83,7 +84,9 @@ pub(crate) fn serve(limit_memory: fn(u64), write_output: storage::Write) -> io::
                 let is_task = matches!(request, Request::Advance { .. } | Request::AdvanceSome(_));
                 let pool = if is_task { &solvers } else { &readers };
                 let (input, calls) = (subjects[&subject].clone(), calls.clone());
-                pool.spawn(move || input.parent.tell(number, calls.serve(number, || input.answer(number, request))));
+                pool.spawn(move || {
+                    input.parent.tell(number, calls.serve(number, &input.meter, || input.answer(number, request)))
+                });
             }
             ToChild::Blob(number, blob) => parent.take_blob(number, blob),
             ToChild::SpareDisk(bytes) => spare_disk.set(bytes),
@@ -98,6 +101,7 @@ struct Input {
     spec: Bytes,
     parent: Arc<Parent>,
     may_cache: bool,
+    meter: Arc<Meter>,
     piece: Mutex<Option<PieceWriter>>,
     program: Mutex<Option<Arc<dyn Program>>>,
     conditionals: Mutex<Option<Arc<Conditionals>>>,
@@ -105,8 +109,16 @@ struct Input {
 
 impl Input {
     fn new(spec: Bytes, parent: &Arc<Parent>, may_cache: bool) -> Arc<Input> {
-        let (program, conditionals) = Default::default();
-        Arc::new(Input { spec, parent: parent.clone(), may_cache, piece: Mutex::default(), program, conditionals })
+        let (meter, program, conditionals) = Default::default();
+        Arc::new(Input {
+            spec,
+            parent: parent.clone(),
+            may_cache,
+            meter,
+            piece: Mutex::default(),
+            program,
+            conditionals,
+        })
     }
 
     fn answer(&self, number: u64, request: Request) -> Result<Answer, InputError> {
@@ -127,7 +139,11 @@ impl Input {
                 for (tile, round) in upcoming {
                     program.expect(tile, round);
                 }
-                Answer::Advanced(program.advance(turn.as_turn())?)
+                let (began, step) = (thread_time(), program.advance(turn.as_turn())?);
+                let take = |count: &AtomicU64| count.swap(0, Ordering::Relaxed);
+                let requests = StoreRequests { reads: take(&self.meter.reads), writes: take(&self.meter.writes) };
+                let computing = thread_time().saturating_sub(began);
+                Answer::Advanced(step, Consumption { requests, refusals: take(&self.meter.refusals), computing })
             }
             Request::AdvanceSome(turns) => {
                 let program = self.program()?;
@@ -189,6 +205,11 @@ impl Input {
     fn conditionals(&self) -> Result<Arc<Conditionals>, InputError> {
         opened(&self.conditionals, || Conditionals::open(&self.spec()?, self.parent.clone()).map(Arc::new))
     }
+}
+
+/// The time for which this thread has had a processor.
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Only this process can tell whether it was others that held its memory for opening files.
@@ -260,9 +281,9 @@ impl Calls {
         self.unanswered.fetch_add(1, Ordering::SeqCst) + 1
     }
 
-    fn serve(&self, number: u64, work: impl FnOnce() -> Result<Answer, InputError>) -> News {
+    fn serve(&self, number: u64, meter: &Arc<Meter>, work: impl FnOnce() -> Result<Answer, InputError>) -> News {
         let thread = format!("self/task/{}", rustix::thread::gettid().as_raw_nonzero());
-        let pulse = Pulse::default();
+        let pulse = Pulse::metered(meter.clone());
         self.served.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
         let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(|| news_of(work()))));
         self.served.lock().unwrap().remove(&number);

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use seamline_job::Blobs;
 use seamline_model::InputError;
+use seamline_protocol::Consumption;
 
 use super::child::Child;
 use super::messages::{Answer, News, Request};
@@ -83,6 +84,8 @@ pub(crate) struct Subject {
     pub(super) workspace_bytes: AtomicU64,
     /// How many of the programs that were made for it are still in use.
     pub(super) programs: AtomicU32,
+    /// What its tiles have taken, until the protocol is told.
+    consumption: Mutex<Option<Consumption>>,
 }
 
 struct Call {
@@ -160,6 +163,7 @@ impl Subject {
             delays: AtomicU64::new(0),
             workspace_bytes: AtomicU64::new(0),
             programs: AtomicU32::new(0),
+            consumption: Mutex::default(),
         })
     }
 
@@ -189,6 +193,15 @@ impl Subject {
     /// How many of its tiles' turns are [blocked](BLOCKED_AFTER).
     pub fn blocked_tasks(&self) -> usize {
         self.blocked_tasks.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn note_consumption(&self, more: Consumption) {
+        *self.consumption.lock().unwrap().get_or_insert_default() += more;
+    }
+
+    /// What its tiles have taken since the last call, if any has run.
+    pub fn take_consumption(&self) -> Option<Consumption> {
+        self.consumption.lock().unwrap().take()
     }
 
     /// Whether any call that has stalled has yet to return.

@@ -1,6 +1,7 @@
 //! What clients and drivers name: requests and replies, a node's settings, and the cluster's identity.
 
 mod config;
+mod consumption;
 mod identity;
 mod import;
 mod lease;
@@ -15,6 +16,7 @@ mod version;
 mod voids;
 
 pub use config::{Address, Bug, Config, Mode, Profile, Role};
+pub use consumption::{Consumption, StoreRequests};
 pub use identity::{ClusterIdentity, Epoch, Meeting};
 pub use import::{Extent, FormerCopy, ImportReply, ImportRequest, ImportStage, Offer, Receipt, Source};
 pub use lease::{Lease, LeaseReport, ReleaseCause};

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use seamline_model::{Decision, Round};
 use serde::{Deserialize, Serialize};
 
+use crate::api::StoreRequests;
+
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedRound {
     pub decision: Decision,
@@ -17,6 +19,9 @@ pub struct SavedRound {
     /// The time that all nodes' threads had spent on the job by then.
     #[serde(default)]
     pub core_time: Duration,
+    /// And the requests that they had made for its input and its logs.
+    #[serde(default)]
+    pub requests: StoreRequests,
 }
 
 impl SavedRound {

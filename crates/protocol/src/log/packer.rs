@@ -17,18 +17,27 @@ use crate::runtime::store::StoreOutcome;
 use crate::runtime::world::World;
 
 /// A pack takes no further entry once it has so many bytes.
-const PACK_BYTES: usize = 8 << 20;
+const PACK_BYTES: usize = 32 << 20;
 /// The most packs of one run that a node writes at a time.
 const WRITES_MAX: usize = 4;
 /// A node that has other work lets entries gather for this long for each node that writes. So all together write about
 /// 500 packs a second, a tenth of what a bucket takes.
 const PAUSE_PER_WRITER: Duration = Duration::from_millis(2);
+/// A write costs as much as a core does for a second. So a long job's entries gather until the node has finished their round,
+/// or its threads have worked for this long together. That much is lost with the node.
+const WORK_PER_PACK: Duration = Duration::from_secs(32);
+/// A smaller node counts as having so many threads. A starved runner keeps its round open, and must not hold the others' entries for long.
+const THREADS_MIN: u32 = 4;
+/// A young job loses no more than one part in so many of its age.
+const AGE_PART: u32 = 8;
 
 #[derive(Default)]
 struct Queue {
     /// Entries, by their shards and rounds, and their lengths.
     waiting: VecDeque<(Shard, Round, usize)>,
     waiting_bytes: usize,
+    /// None of those is of an earlier round.
+    oldest_round: Round,
     /// What each write that is out holds.
     writing: BTreeMap<u64, Vec<Indexed>>,
     last_write: Option<Duration>,
@@ -62,6 +71,7 @@ pub fn unpack(run: RunId, line: &Indexed, bytes: &Bytes) -> Option<Entry> {
 
 impl Queue {
     fn push(&mut self, shard: Shard, round: Round, bytes: usize) {
+        self.oldest_round = if self.waiting.is_empty() { round } else { self.oldest_round.min(round) };
         self.waiting.push_back((shard, round, bytes));
         self.waiting_bytes += bytes;
     }
@@ -74,6 +84,13 @@ impl Queue {
         let writers = plan.shards.min(world.view.members.len() as u32);
         let pause = (PAUSE_PER_WRITER * writers).min(cx.config.heartbeat);
         let pause = if cx.is_busy { pause } else { pause / 4 };
+        let is_round_open = cx.logs.open_rounds.get(&run).is_some_and(|&open| open <= self.oldest_round);
+        let pause = if plan.is_long && is_round_open {
+            let age = world.ledger(run.job)?.header.as_ref().map(|header| cx.wall.saturating_sub(header.submitted))?;
+            (WORK_PER_PACK / cx.config.profile.threads.max(THREADS_MIN)).min(age / AGE_PART).max(pause)
+        } else {
+            pause
+        };
         let is_full = self.waiting_bytes >= PACK_BYTES || cx.logs.bytes > cx.logs.bytes_max / 2;
         Some(self.last_write.filter(|_| !is_full).map_or(Duration::ZERO, |last| last + pause).max(self.resume_at))
     }

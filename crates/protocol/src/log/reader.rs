@@ -76,6 +76,8 @@ pub struct Reader {
     readings: BTreeMap<(ShardId, Object), Reading>,
     /// Those that wait for memory, in their order.
     queue: VecDeque<(ShardId, Object)>,
+    /// Those for this node's own runners, which have set the memory aside themselves.
+    own_queue: VecDeque<(ShardId, Object)>,
     /// The requests that are out, each with its reading and its place in that.
     gets: BTreeMap<u64, ((ShardId, Object), usize)>,
     /// Those for folded logs, each with its shard, and what to tell whom once it is written.
@@ -181,8 +183,8 @@ impl Reader {
         let Some((_, Reading { mut wishes, began, .. })) = locating else { return };
         wishes.retain(|(asker, wish)| self.grant_from_own(cx, world, asker, of, wish, &listing).is_none());
         if !wishes.is_empty() {
+            if is_for_own_runner(cx, &wishes) { &mut self.own_queue } else { &mut self.queue }.push_back(name);
             self.readings.insert(name, Reading { wishes, phase: Phase::Queued(Some(listing)), began });
-            self.queue.push_back(name);
         }
     }
 
@@ -220,12 +222,17 @@ impl Reader {
             }
         }
         while self.gets.len() + self.puts.len() < REQUESTS_MAX
-            && self.getting_bytes < memory(cx)
-            && let Some(name) = self.queue.pop_front()
+            && let Some(name) = self.next_in_line(cx)
         {
             self.start(cx, world, name);
             self.finish_if_complete(cx, world, name);
         }
+    }
+
+    /// The runners' readings never wait for memory. They go last, so that a long row of them holds up no client.
+    fn next_in_line(&mut self, cx: &Context) -> Option<(ShardId, Object)> {
+        let has_memory = self.getting_bytes < memory(cx);
+        has_memory.then(|| self.queue.pop_front()).flatten().or_else(|| self.own_queue.pop_front())
     }
 
     /// Drops the outputs that nobody has lately wanted, and the readings that the leader does not answer.
@@ -263,6 +270,7 @@ impl Reader {
             self.gets.insert(cx.store.ask(StoreOp::Get(path, None)), (name, 0));
             (entries, bytes) = (vec![None], self.last_result_bytes.unwrap_or(memory(cx)));
         }
+        let bytes = if is_for_own_runner(cx, wishes) { 0 } else { bytes };
         self.getting_bytes += bytes;
         *phase = Phase::Getting { listing, rounds, entries, bytes };
     }
@@ -423,6 +431,10 @@ impl Reader {
             total -= bytes;
         }
     }
+}
+
+fn is_for_own_runner(cx: &Context, wishes: &[(Address, Wish)]) -> bool {
+    wishes.iter().any(|(asker, wish)| asker == cx.address() && matches!(wish, Wish::Log(_)))
 }
 
 /// A log may have been made again, so no outputs are taken from rounds that the leader has not checked.

@@ -48,6 +48,8 @@ pub enum Input {
     StalledBytes(u64),
     /// The job of each task that has lately neither computed nor read anything, and so needs no processor.
     BlockedTasks(Vec<JobId>),
+    /// What a job's tiles have taken since the last such input.
+    Consumed(JobId, crate::api::Consumption),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
     /// Etcd takes no writes once it holds so many bytes.

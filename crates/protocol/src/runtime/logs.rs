@@ -31,6 +31,8 @@ pub struct Logs {
     pub bytes: u64,
     bytes_by_round: BTreeMap<(RunId, Round), u64>,
     pub bytes_max: u64,
+    /// For each run, the first round that some runner on this node has not sealed.
+    pub open_rounds: BTreeMap<RunId, Round>,
     /// A [draft](crate::log::drafts) is being written, and the next has to wait.
     pub is_drafting: bool,
 }
@@ -38,7 +40,8 @@ pub struct Logs {
 impl Logs {
     pub fn new(config: &Config) -> Logs {
         let bytes_max = queue_bytes(config.profile.memory);
-        Logs { orders: VecDeque::new(), bytes: 0, bytes_by_round: BTreeMap::new(), bytes_max, is_drafting: false }
+        let (orders, bytes_by_round, open_rounds) = Default::default();
+        Logs { orders, bytes: 0, bytes_by_round, bytes_max, open_rounds, is_drafting: false }
     }
 
     /// Has a shard's next entry made durable. If that cannot be, since the entries before it are lost, the runner is

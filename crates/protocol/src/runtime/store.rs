@@ -11,8 +11,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::api::Config;
+use crate::api::{Config, Consumption, JobId, StoreRequests};
 use crate::job::attestation::{Attested, STORE_ID as ID, id_in, other_store};
+use crate::job::objects::{LOGS, run_named};
 use crate::job::plan::Plan;
 use crate::runtime::driver::{Output, StoreOp, StoreReply};
 use crate::runtime::patience::{Allowance, ArbiterPace, Patience};
@@ -69,6 +70,8 @@ pub struct Store {
     /// When a write last failed that was no part of a probe.
     write_failed_at: Option<Duration>,
     patience: Patience,
+    /// What each job has taken on this node since the leader was last told.
+    pub consumption: BTreeMap<JobId, Consumption>,
     pub arbiter_pace: ArbiterPace,
     /// `None` while a probe is under way.
     next_probe: Option<Duration>,
@@ -90,11 +93,26 @@ impl Store {
     /// The same for an object that may well be missing, if it does no harm to be wrong about that.
     pub fn ask_once(&mut self, op: StoreOp) -> u64 {
         self.last_number += 1;
+        self.count(&op);
         match op {
             StoreOp::Put(..) | StoreOp::Create(..) => self.writes.push_back((Purpose::Write(self.last_number), op)),
             _ => self.reads.push_back((Purpose::Read(self.last_number), op)),
         }
         self.last_number
+    }
+
+    /// Counts a request for a job's logs.
+    fn count(&mut self, op: &StoreOp) -> Option<()> {
+        let (path, requests) = match op {
+            StoreOp::Get(path, _) => (path, StoreRequests { reads: 1, writes: 0 }),
+            StoreOp::Put(path, _) | StoreOp::Create(path, _) | StoreOp::List(path) => {
+                (path, StoreRequests { reads: 0, writes: 1 })
+            }
+            StoreOp::Folders(_) | StoreOp::Delete(..) => return None,
+        };
+        let run = run_named(path.strip_prefix(LOGS)?.split('/').nth(1)?)?;
+        self.consumption.entry(run.job).or_default().requests += requests;
+        Some(())
     }
 
     /// From now on no store with another id is used.

@@ -341,6 +341,7 @@ pub struct Report {
     pub wire_bytes: Vec<(JobId, u64)>,
     /// The time that its threads have spent on each job since the last report.
     pub core_time: Vec<(JobId, Duration)>,
+    pub consumption: Vec<(JobId, crate::api::Consumption)>,
 }
 
 /// How far a node has come in leaving the cluster.

@@ -32,7 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::Program;
+use seamline_model::{Program, Round};
 
 use helper::Helper;
 use run::Run;
@@ -137,6 +137,13 @@ impl Worker {
 
     pub fn is_busy(&self) -> bool {
         !self.tasks.is_empty()
+    }
+
+    /// See [`Logs::open_rounds`](crate::runtime::logs::Logs::open_rounds). While memory is short no entry is to wait for its
+    /// round, since its shard cannot be evicted until it is durable.
+    pub fn open_rounds(&self) -> BTreeMap<RunId, Round> {
+        let runs = self.runs.values().filter(|run| !run.evictable.is_empty() || self.bytes() <= self.room / 2);
+        runs.filter_map(|run| Some((run.id, run.oldest_round()?))).collect()
     }
 
     /// Whether it runs a shard that cannot be evicted.

@@ -6,16 +6,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload, PutResult};
 
 use super::bucket::{conditionally, head, new_tag, tagged, unless_gone};
 use super::remote::Remote;
+use super::site::Site;
 use super::stamp::modified;
 use super::store::Use;
 use crate::transport::UNLESS_FULL;
 
 /// The folder has a name of its own, so that the same bucket may hold inputs and maps.
 const FOLDER: &str = "seamline-state";
+
+/// A write of up to so many bytes takes about as long as any request, so it can be told when one is late.
+const HEDGED_BYTES_MAX: usize = 1 << 20;
 
 /// A node's own way to that folder. It is the operator's choice, so no [fence](seamline_io::access::Fence) applies.
 ///
@@ -42,7 +46,7 @@ impl StateFolder {
     /// An object and its tag, unless there is none.
     pub fn get(&self, name: &str) -> io::Result<Option<(Bytes, String)>> {
         let found = self.remote(name)?.run(|it| async move {
-            let answer = it.store.get(&it.key).await?;
+            let answer = Site::of(&it).hedged(|| it.store.get(&it.key)).await?;
             let tag = tagged(&answer.meta).tag;
             Ok((answer.bytes().await?, tag))
         });
@@ -68,14 +72,12 @@ impl StateFolder {
 
     /// Writes an object of these pieces, in place of any other.
     pub fn put(&self, name: &str, pieces: Vec<Bytes>) -> io::Result<()> {
-        let put = |it: Remote| async move { it.store.put(&it.key, PutPayload::from_iter(pieces)).await.map(drop) };
-        self.remote(name)?.run(|it| UNLESS_FULL.scope((), put(it)))
+        self.remote(name)?.run(|it| write(it, PutPayload::from_iter(pieces))).map(drop)
     }
 
     /// Writes an object on a condition, as [`Bucket::put`](super::Bucket::put) does.
     pub fn put_if(&self, name: &str, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
-        let put = |it: Remote| async move { it.store.put(&it.key, content.into()).await };
-        Ok(conditionally(&self.remote(name)?, expected, |it| UNLESS_FULL.scope((), put(it)))?.map(new_tag))
+        Ok(conditionally(&self.remote(name)?, expected, |it| write(it, content.into()))?.map(new_tag))
     }
 
     /// All objects under a folder, each with the time since 1970 at which it was written, by the store's clock.
@@ -106,4 +108,11 @@ impl Remote {
         let keys: Vec<_> = names.iter().map(|name| self.child(name)).collect();
         self.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).map(unless_gone).try_collect())
     }
+}
+
+/// A round waits for three writes in a row, so one that is late is hedged. Like any repeat, the second try may make the
+/// first one's condition fail, or take effect after it.
+async fn write(to: Remote, content: PutPayload) -> object_store::Result<PutResult> {
+    let put = || UNLESS_FULL.scope((), to.store.put(&to.key, content.clone()));
+    if content.content_length() <= HEDGED_BYTES_MAX { Site::of(&to).hedged(put).await } else { put().await }
 }

@@ -80,8 +80,8 @@ impl Budget {
         *own = *own + new;
     }
 
-    /// Why there is no room for a new job of this user, if there is none. `idle_memory` is the least that any node's
-    /// shards leave.
+    /// Why there is no room for a new job of this user, if there is none. `idle_memory` is the least that the shards
+    /// leave on any node.
     pub fn refusal(&self, user: &str, new: Footprint, idle_memory: u64) -> Option<String> {
         let room = self.room.part(7, 8);
         let beside_shards = self.all.memory.max(UNCOUNTED_MEMORY_BYTES).saturating_add(idle_memory);

@@ -368,6 +368,7 @@ mod tests {
                 elapsed: cx.now,
                 wire_bytes: 0,
                 core_time: cx.now,
+                requests: Default::default(),
             }));
         }
         if !is_done {

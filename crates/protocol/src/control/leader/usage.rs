@@ -15,6 +15,9 @@ const STRAGGLING: f64 = 1.5;
 /// A further thread is of use if it would have this much to do. A machine takes about as long to start.
 const WORK_PER_THREAD: Duration = Duration::from_secs(60);
 
+/// A job that its store throttles gets so many times the cores that it keeps busy, and so notices when the store allows more.
+const THROTTLED_SLACK: f64 = 1.2;
+
 pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
     let (pool, view) = (Pool::of(nodes, jobs), &nodes.board.view);
     let mut copies = vec![0; view.members.len()];
@@ -51,7 +54,7 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
 /// How many workers the unfinished jobs could use, if each is like the median one that is up.
 ///
 /// That is enough to hold every job in memory, and to do the work in sight within [`WORK_PER_THREAD`]. No job can use more
-/// threads than it has tiles, or than its user allows it.
+/// threads than it has tiles, than its user allows it, or than its store can feed.
 pub fn workers_wanted(nodes: &Nodes, jobs: &Jobs) -> u32 {
     let mut profiles = nodes.profiles();
     if profiles.iter().any(|node| !node.role.is_core()) {
@@ -70,6 +73,7 @@ pub fn workers_wanted(nodes: &Nodes, jobs: &Jobs) -> u32 {
         let work = if is_measured { measured.sum() } else { usual_time(&plan.outline, &[]) };
         let most = cores_max(job).map_or(plan.outline.tiles, |cores| plan.outline.tiles.min(cores.get()));
         let threads = work.div_duration_f64(WORK_PER_THREAD).clamp(1.0, most.into());
+        let threads = job.throttle.busy_cores.map_or(threads, |busy| threads.min(busy * THROTTLED_SLACK).max(1.0));
         for_time += threads / f64::from(worker.threads.max(1));
         for_memory += f64::from(plan.shards) / plan.shards_in(job_memory(worker.memory)).max(1) as f64;
     }

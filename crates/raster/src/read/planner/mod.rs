@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use seamline_io::PerProcess;
 use seamline_io::ahead;
-use seamline_io::pulse::{self, Pulse};
+use seamline_io::pulse::{self, Meter, Pulse};
 use seamline_model::{InputError, Rect};
 
 use crate::cache;
@@ -141,6 +141,8 @@ struct Entry {
     tie: Option<(Rect, u64)>,
     bytes: u64,
     phase: Phase,
+    /// That of the work which first wanted it.
+    meter: Arc<Meter>,
 }
 
 enum Phase {
@@ -299,6 +301,7 @@ fn begin_next() -> Option<()> {
     let mut queue = Some(queue()).filter(|queue| queue.may_begin_next())?;
     let (hint, key) = queue.waiting.first_key_value().map(|(&hint, &key)| (hint, key))?;
     let entry = queue.remove(key)?;
+    let meter = entry.meter.clone();
     let Phase::Waiting { file, block, expected_bytes } = entry.phase else {
         unreachable!("only those that wait are in line")
     };
@@ -306,7 +309,7 @@ fn begin_next() -> Option<()> {
     queue.reading_near += usize::from(file.is_near());
     go_on(queue);
 
-    let signs = if hint < FIRST_ORDINARY_HINT { Pulse::default() } else { Pulse::of_work_ahead() };
+    let signs = if hint < FIRST_ORDINARY_HINT { Pulse::metered(meter) } else { Pulse::of_work_ahead(meter) };
     // Its reader may have begun on it since the hint. If it cannot be located, that reader will see why.
     let run = file.is_missing(block).then(|| signs.during(|| run_around(&*file, block)).ok()).flatten();
     let run = run.filter(|run| bytes_of(&run[0].1) > 0);
@@ -473,7 +476,7 @@ impl Queue {
 
     fn new_entry(&mut self, file: &dyn Stored, block: Rect, phase: Phase) -> Entry {
         let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect, 0));
-        Entry { id: self.tick(), due: None, tie, bytes: 0, phase }
+        Entry { id: self.tick(), due: None, tie, bytes: 0, phase, meter: Pulse::current().meter() }
     }
 
     fn insert(&mut self, key: Key, entry: Entry) {

@@ -89,7 +89,9 @@ impl Job {
                 let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);
                 let core_time = self.draft.rounds.last().map_or(Duration::ZERO, |last| last.core_time);
                 let core_time = core_time.saturating_add(std::mem::take(&mut self.core_time));
-                self.draft.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes, core_time }));
+                let mut requests = self.draft.rounds.last().map(|last| last.requests).unwrap_or_default();
+                requests += std::mem::take(&mut self.requests);
+                self.draft.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes, core_time, requests }));
                 continue;
             }
             if self.decided.back().is_some_and(|last| last.decision.ending.is_some()) {

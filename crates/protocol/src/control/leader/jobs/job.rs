@@ -103,6 +103,8 @@ pub struct Job {
     /// What it has used since the last round of the draft.
     pub wire_bytes: u64,
     pub core_time: Duration,
+    pub requests: crate::api::StoreRequests,
+    pub throttle: super::Throttle,
 }
 
 /// See [`super::standstill`].
@@ -156,6 +158,8 @@ impl Job {
             publisher_waits_for: None,
             wire_bytes: 0,
             core_time: Duration::ZERO,
+            requests: Default::default(),
+            throttle: Default::default(),
         }
     }
 

@@ -10,6 +10,7 @@ mod loss;
 mod pages;
 pub mod standstill;
 mod sums;
+mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
@@ -18,6 +19,7 @@ pub use copies::{Copies, KnownCopy, STORE};
 pub use job::{Hold, Job};
 pub use loss::Rewind;
 use seamline_model::Round;
+use throttle::Throttle;
 
 use super::budget::Budget;
 use super::nodes::Nodes;

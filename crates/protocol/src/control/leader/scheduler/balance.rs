@@ -127,13 +127,17 @@ impl Balancer {
 fn spare_if_starved(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: JobId) -> Option<()> {
     let job = jobs.edit(id).filter(|job| !job.spares_leader)?;
     let (run, me) = (job.committed.run(), nodes.places.get(cx.address())?);
+    // Leading takes one core at most.
+    if nodes.profile(*me).threads > 1 {
+        return None;
+    }
     let task_age = nodes.up.get(me)?.loads.get(&run)?.task_age;
     let others = nodes.up.iter().filter(|(place, _)| *place != me);
     let mut times: Vec<Duration> = others.filter_map(|(_, peer)| peer.loads.get(&run)?.tile_time).collect();
     times.sort_unstable();
-    // The first tasks on a raster wait for its manifest and its store.
-    let is_opening = job.frontier == 0 && job.plan().is_some_and(|plan| plan.shares_input());
-    let least = if is_opening { 2 * cx.config.failure_timeout } else { 2 * cx.config.heartbeat };
+    // A task on a raster may be waiting for its manifest or its store.
+    let may_wait = job.plan().is_some_and(|plan| plan.shares_input());
+    let least = if may_wait { 2 * cx.config.failure_timeout } else { 2 * cx.config.heartbeat };
     if times.len() >= OTHERS_MIN && task_age > (times[times.len() / 2] * STARVED_TILES).max(least) {
         cx.log(format!("job {id}: leading leaves this node no time to compute"));
         job.spares_leader = true;

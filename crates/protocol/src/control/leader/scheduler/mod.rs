@@ -208,7 +208,9 @@ impl Scheduler {
         if has_disk_soon && has_memory(nodes, jobs, id, |job| is_passing(job) || is_lower(job)) {
             return Hold::All;
         }
-        if has_memory(nodes, jobs, id, |_| true) && lack_of_disk(cx, nodes, jobs, id, |_| true).is_none() {
+        // To hold others back does not bring a paused job any nearer to its end.
+        let will_end = |job: &Job| !matches!(job.state, JobState::Paused(_)) || job.yielded_to.is_some();
+        if has_memory(nodes, jobs, id, will_end) && lack_of_disk(cx, nodes, jobs, id, will_end).is_none() {
             Hold::Long
         } else {
             Hold::None

@@ -24,8 +24,6 @@ use crate::transport::message::CopyReport;
 /// A page is whole once the pages since the last whole one are so many, or are fewer and have half as many lines as that.
 const PAGES_MAX: u64 = 256;
 const PAGES_MIN: u64 = 16;
-/// So few shards end a round at about the same time. A page for the first would only hold up the page for the last.
-const FEW_SHARDS: usize = 16;
 const PAGES_READ_AT_ONCE: usize = 48;
 
 pub type StoredLog = LogCopy<Option<Span>>;
@@ -62,8 +60,13 @@ pub struct Index {
     requests: BTreeMap<u64, Request>,
     /// Nothing new is begun before this time.
     resume_at: Duration,
-    /// Until then the lines of a job of [few shards](FEW_SHARDS) wait for the rest of their round.
+    /// Lines wait for so long for the rest of their round, and the present ones until this time. A page for the first would
+    /// cost a write, and hold up the page for the last.
+    gathering_time: Duration,
     gathered_at: Option<Duration>,
+    /// The first round that is not durable, and how many shards have no line for it even among the unwritten ones.
+    open_round: Round,
+    awaited_shards: usize,
     logs: Vec<StoredLog>,
     /// The shards whose logs the job has yet to be told of.
     changed: BTreeSet<Shard>,
@@ -87,13 +90,16 @@ pub struct Index {
 }
 
 impl Index {
-    pub fn new(run: RunId, shards: Shard, results_folder: Option<String>) -> Index {
+    pub fn new(run: RunId, shards: Shard, results_folder: Option<String>, gathering_time: Duration) -> Index {
         Index {
             run,
             phase: Phase::Unlisted,
             requests: BTreeMap::new(),
             resume_at: Duration::ZERO,
+            gathering_time,
             gathered_at: None,
+            open_round: 0,
+            awaited_shards: shards as usize,
             logs: vec![StoredLog::default(); shards as usize],
             changed: BTreeSet::new(),
             unwritten: BTreeMap::new(),
@@ -149,7 +155,10 @@ impl Index {
     /// Takes a line for the next page.
     pub fn add(&mut self, line: Indexed) {
         if self.lacks(&line) {
-            self.unwritten.insert((line.shard, line.head.round, line.head.kind.is_folded()), line);
+            let (shard, was_awaited) = (line.shard, self.is_awaited(line.shard));
+            self.unwritten.insert((shard, line.head.round, line.head.kind.is_folded()), line);
+            self.awaited_shards =
+                self.awaited_shards.saturating_sub(usize::from(was_awaited && !self.is_awaited(shard)));
         }
     }
 
@@ -188,20 +197,25 @@ impl Index {
             Phase::Idle => !self.unwritten.is_empty() || self.needs_whole_page,
             Phase::Reading { .. } | Phase::Writing { .. } | Phase::Merging => false,
         };
-        let gathered_at = self.gathered_at.filter(|_| !self.completes_a_round()).unwrap_or_default();
+        let gathered_at =
+            self.gathered_at.filter(|_| self.awaited_shards > 0 && !self.needs_whole_page).unwrap_or_default();
         has_work.then_some(self.resume_at.max(gathered_at))
     }
 
-    /// Whether the next page would make another round durable.
-    fn completes_a_round(&self) -> bool {
-        let durable = self.logs.iter().map(|log| log.next).min().unwrap_or(0);
-        let has_line = |shard| self.unwritten.values().any(|line| line.shard == shard && line.head.round >= durable);
-        (0..).zip(&self.logs).all(|(shard, log)| log.next > durable || has_line(shard))
+    /// Whether the open round could not become durable for want of this shard's line.
+    fn is_awaited(&self, shard: Shard) -> bool {
+        let lines = (shard, self.open_round, false)..=(shard, Round::MAX, true);
+        self.logs[shard as usize].next <= self.open_round && self.unwritten.range(lines).next().is_none()
+    }
+
+    fn count_awaited_shards(&mut self) {
+        self.open_round = self.logs.iter().map(|log| log.next).min().unwrap_or(0);
+        self.awaited_shards = (0..self.logs.len() as Shard).filter(|&shard| self.is_awaited(shard)).count();
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        if self.logs.len() <= FEW_SHARDS && !self.unwritten.is_empty() {
-            self.gathered_at.get_or_insert(cx.now + cx.config.heartbeat / 2);
+        if !self.unwritten.is_empty() {
+            self.gathered_at.get_or_insert(cx.now + self.gathering_time);
         }
         if self.due().is_none_or(|due| cx.now < due) {
             return;
@@ -282,6 +296,7 @@ impl Index {
         if self.requests.is_empty() {
             self.read_on(cx);
         }
+        self.count_awaited_shards();
     }
 
     /// Asks for the next pages, or opens the index if it has enough.

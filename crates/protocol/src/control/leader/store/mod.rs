@@ -63,7 +63,8 @@ impl StoredJobs {
         if let Some(plan) = plan.filter(|_| !self.jobs.contains_key(&id)) {
             // An archived job is made again since some of its results are damaged, so none of them counts.
             let results = results_folder(ledger).filter(|_| !ledger.is_archived());
-            let mut index = Index::new(ledger.run(), plan.shards, results);
+            let gathering_time = if plan.is_long { 4 * cx.config.heartbeat } else { cx.config.heartbeat / 2 };
+            let mut index = Index::new(ledger.run(), plan.shards, results, gathering_time);
             let is_ours =
                 ledger.header.as_ref().is_some_and(|it| JobId::new(&it.submission.key, cx.epoch(), term) == id);
             if is_ours && ledger.len() == 0 && ledger.state().revision == 0 {

@@ -28,7 +28,7 @@ from history.record import ENDS, Record
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, fleet, greed, more_faults, placing, privacy, reviewers, stopped, strains, strict, surveys, tap, upgrade
+from . import bucket, errands, fleet, greed, more_faults, placing, privacy, reviewers, series, stopped, strains, strict, surveys, tap, upgrade
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -70,6 +70,7 @@ class Clients(Recorder):
         self.loops += [self.fetch_an_old_result, *privacy.Neighbours(self).loops, *more_loops]
         surveyor = surveys.Surveyor(self, cluster.models, shared.store, seed)
         self.loops += [surveyor.label, *[surveyor.label_finely] * has_small_workers]
+        self.loops += [series.Historian(self, cluster.models, seed).label]
         # Moto's server is too slow for so many chunks.
         self.loops += [placing.Placer(self, cluster.models, shared.store).publish] if has_store else []
         self.loops += [reviewers.Reviewers(self, cluster.models, shared.store, seed).review] * 2

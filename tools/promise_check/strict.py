@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, fleet, greed, placing, privacy, reviewers, stopped, strains, surveys, turnover, upgrade
+from . import errands, fleet, greed, placing, privacy, reviewers, series, stopped, strains, surveys, turnover, upgrade
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -338,6 +338,7 @@ ALWAYS = (
     *privacy.ALWAYS,
     *upgrade.ALWAYS,
     *surveys.ALWAYS,
+    *series.ALWAYS,
     *reviewers.ALWAYS,
     *placing.ALWAYS,
     *strains.ALWAYS,

@@ -11,7 +11,7 @@ import jobs
 from history import faults, maps, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, fleet, greed, more_faults, placing, privacy, reviewers, stopped, strict, surveys, tap, turnover, upgrade
+from promise_check import errands, fleet, greed, more_faults, placing, privacy, reviewers, series, stopped, strict, surveys, tap, turnover, upgrade
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## Announced breaks")[0]
@@ -279,6 +279,14 @@ def test_a_survey_that_fails_or_has_other_bits_is_a_breach():
     done = done | {"stats": dict(zip(("cut_edges", "border_bytes"), done["stats"]))}
     entry = {"op": "survey", "seed": 1, "variant": [], "code": 0, "last": done, "file": file}
     catches(surveys.a_survey_gives_the_bits_of_one_process, entry, {"code": 1}, {"file": "other"}, {"last": done | {"bound": 0}})
+
+
+def test_a_series_that_fails_breaks_a_rule_or_has_other_bits_is_a_breach():
+    done, files = series.alone(jobs.binary(), 1, "merged series")
+    done = done | {"stats": dict(zip(("cut_edges", "border_bytes"), done["stats"]))}
+    entry = {"op": "history", "seed": 1, "kind": "merged series", "code": 0, "last": done, "files": files, "forbidden_steps": 0}
+    forgeries = {"code": 1}, {"forbidden_steps": 1}, {"files": files | {"change": "other"}}, {"last": done | {"bound": 0}}
+    catches(series.series_and_catalogues_give_the_bits_of_one_process, entry, *forgeries)
 
 
 def test_a_large_map_that_is_missing_or_broken_is_a_breach():

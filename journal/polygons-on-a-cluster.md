@@ -14,7 +14,7 @@
 | Nodes write their own files | It is the only one that scales to a thousand cores. A frozen node can then write into a folder that has been published, so it needs claims and a log, or a copy of every file |
 | **Nodes read, trace and compress; the client joins the rims and appends** | Chosen. A node keeps and writes nothing, so no fault needs more than to ask another |
 
-Only the last was built. Its limit is the client: a thread makes 26 MB a second, so a link of 10 Gbit/s serves about fifty, and the patches that reach a square's rim are still compressed by the client.
+Only the last was built. Its limit is the client, which still compresses the patches that reach a square's rim. On 604 megapixels of `benches/polygons.py`'s map, in the `quick` profile on a loaded machine, it took 3.7 CPU seconds with a cluster and 10.6 without, of which about one starts Python. **So a cluster is at most about four times as fast as the client's own cores.** We had guessed that the client's link would be the limit, at fifty threads. The next step is to deal the joined patches to the nodes too.
 
 **Two levels of joining.** The rule that cuts a patch of a million vertices depends on the order of the joins. So one process now joins as a cluster does: first within squares of 8 x 8 pieces, and then the squares. What a square leaves unfinished has the form of one large piece, so the same joiner serves both.
 

@@ -28,7 +28,7 @@ The stamps for the map's proof asked, for each square of the manifest and each f
 ## Opening took four requests
 
 Three of them looked for sidecars. We had meant to note in the manifest which files have any. But a file's stamp covers all that its sidecars say, so a node opens the file as if it had none, and looks only if the stamp then differs. That needs no new field. A sidecar that appears in a store during a job is no longer noticed by it, and its map is that of the input as it was pinned.
-A listing costs as much as 12 reads, so the client now lists a folder from 5 files on, and not from 32. On 29 COGs and their guide that took away 176 of 839 requests.
+A listing costs as much as 12 reads, so the client now lists a folder from 5 files on, and not from 32. On 29 COGs and their guide, 176 of 839 requests had been such looks.
 
 ## Later rounds cost as much as the first
 
@@ -39,24 +39,28 @@ A tile that is read by itself takes 181 requests, which cost as much as 12 s of 
 | With paged tables only | Not told apart | 38,900 in all | 3.7 |
 | With longer plans | 23,900 | 16,400 | 3.9 |
 | With dearer loans, and the cache kept | 33,100 | 6,600 | 3.8 |
+| With copies in spare memory, and fewer blocks dropped | 16,500 | 5,900 | 2.1 |
 
-**So far nothing was gained in all.** The two nodes' speeds were far apart, and rounds overlap. The last run's log showed two more causes. Tiles are not run in the order in which they are announced, so blocks were taken for passed and dropped though there was room. And tiles that woke unexpectedly had no copies. Blocks now count as passed only when room is short, and a stack's copies stay in any spare memory.
+The two nodes' speeds were far apart, and rounds overlap, so only the last step is surely a gain. About 4,000 of its requests are for the submission and for tables, and would not grow with the window. Processor time adds 0.5 cents, **so the goal of 2.2 is still missed on a cluster.** All but the first row dropped passed blocks, which has since been taken out.
+We meant to time both programs in turns on a quiet machine, but its builds ran out of time.
 
+- **Tiles that woke unexpectedly had no copies.** A stack's copies now stay in any memory that is spare.
 - **Loans.** The sea wakes in rounds 3 to 8, and its tiles were lent a few at a time. A program now says what a tile's requests cost (`Needs::fetch_micros`), and a helper gets no range whose work is less. With one or two requests a tile nothing changes.
 - **The cache shrank between tiles.** While no tile ran, it was held to the 1 GiB of readers outside a job. A tile's input is started just before that tile begins, so any idle moment could throw out the copies that were kept for later rounds. We saw it by pages of tables that were fetched five times on two nodes.
 - **Runs were short.** A node planned with half of its tiles, up to 2,048, in a quarter of 2.4 GB. It now knows of 4,096 tiles, and wants 6 GiB more for a stack and 2 GiB more for shards and COGs. Beyond the half that may still go to another node, it takes only blocks of up to 64 KiB. Two thirds of these classes have under 2 kB a block.
-- **A node is never told that a tile has gone elsewhere,** so its early blocks stayed, and left no room for the runs of the tiles that came instead. The protocol could withdraw its hints, but only by a new message through the helper and the child. Instead a tile counts as gone once 64 later ones have become due and room is short. Only its early blocks go, so a wrong guess costs one run.
 
 Early blocks begin with 512 MiB and grow by what has been read. On eight machines the store's bandwidth had been the limit in the first half minute, with up to two thirds of the cores idle. For the same reason a tile is now due 20 delays ahead, and not 10. Neither change was measured by itself.
 
 ## Wrong guesses
 
 - We took the reads of later rounds on eight machines for copies that a small cache had lost. The store's log showed that no node had fetched any of them before, but for hedges. They were loans of scattered tiles, at two requests each.
+- **We tried to withdraw the hints of lent tiles without a message.** A tile counted as gone once 64 later ones had become due, and its early blocks were dropped. But tiles are announced as they become ready, and run by their numbers. So many were passed for the whole job, and their blocks were fetched and dropped again and again. Even when that happened only while room was short, one process read 648 megapixels of COGs 1.31 times, against 1.05. It is taken out.
 - We expected empty blocks to matter. By arithmetic, 120 planes of zeros take 6 ms of a block's 130, so they are still inflated.
 
 ## What is left
 
 - A node's share is about a square, and its tiles run in an order that halves it. So a run cannot be longer than the root of what waits. To deal and run by rows would cure that, and strips too.
+- A node is still never told that a tile has gone elsewhere, so its early blocks stay until the round after the next. That takes a message through the helper and the child.
 - **Strips are unchanged.** Each node still reads their whole width. With 180 classes, 80 gigapixels would be one file of 14 TB.
 - A stack has no coverage, since its files store empty blocks too. So the leader deals it as if all had data.
 - A mosaic of 400,000 COGs still takes a request for each file at its submission. At 5,500 a second that is 73 s, which idles a fleet for about 0.01 cents a gigapixel. We left it for that reason.

@@ -15,9 +15,6 @@ use crate::rects;
 /// The side of a cell of the index.
 const CELL_SIDE: usize = 512;
 
-/// A node is not told that a tile has gone to another. It takes that for so once this many later ones have become due.
-const PASSED_BY: usize = 64;
-
 thread_local!(static FORESEEN: RefCell<Vec<(u64, Rect)>> = const { RefCell::new(Vec::new()) });
 
 /// What one tile will read. Whatever has been fetched for it alone is dropped with it.
@@ -39,10 +36,6 @@ pub(super) struct Intents {
     pixels: u64,
     /// The distance of the last that has become due.
     front: u64,
-    /// The last that have become due, oldest first.
-    lately_due: VecDeque<u64>,
-    /// Those before this one have had their turn, or have been [passed by](PASSED_BY).
-    pub first_current: u64,
     /// The blocks that have been read, each with the last intent of that time. That and the earlier ones are served.
     served: BTreeMap<Key, u64>,
     served_in_order: VecDeque<(u64, Key)>,
@@ -84,15 +77,8 @@ impl Intents {
         self.pixels += rect.area() as u64;
     }
 
-    /// Tiles do not always run in the order of their intents, so none counts as passed by unless room `is_short`.
-    pub fn note_due(&mut self, number: u64, is_short: bool) {
+    pub fn note_due(&mut self, number: u64) {
         self.front = self.distances.get(&number).copied().unwrap_or(self.front);
-        if self.lately_due.back() != Some(&number) {
-            self.lately_due.push_back(number);
-            self.lately_due.drain(..self.lately_due.len().saturating_sub(PASSED_BY));
-        }
-        let first = self.lately_due.iter().min().filter(|_| is_short && self.lately_due.len() == PASSED_BY);
-        self.first_current = first.copied().unwrap_or(0);
     }
 
     /// The pixels of all that are not due yet.
@@ -132,7 +118,7 @@ impl Intents {
 
     /// The pixels that will be read between those that are due and this block's, if a tile is still to be served with it.
     pub fn distance_to(&self, key: Key, rect: Rect) -> Option<u64> {
-        let first = self.first_in(rect, self.served.get(&key).map_or(0, |last| last + 1).max(self.first_current))?;
+        let first = self.first_in(rect, self.served.get(&key).map_or(0, |last| last + 1))?;
         Some(self.distances.get(&first)?.saturating_sub(self.front))
     }
 }

@@ -17,7 +17,6 @@ mod intents;
 mod runs;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -109,8 +108,8 @@ struct Queue {
     blocks: BTreeMap<Key, Entry>,
     /// Those that have yet to be begun, by the numbers of their hints.
     waiting: BTreeMap<u64, Key>,
-    /// Those that go with an intent, unless another wants them then. By the raster, and then the intent.
-    tied: BTreeSet<(u64, u64, Key)>,
+    /// Those that go with an intent, unless another wants them then.
+    tied: BTreeSet<(u64, Key)>,
     rasters: BTreeMap<u64, Raster>,
     /// Numbers hints, intents and entries.
     clock: u64,
@@ -252,19 +251,9 @@ fn add_intent(parts: &[(u64, Rect)]) -> u64 {
 }
 
 fn note_due(intent: u64, parts: &[(u64, Rect)]) {
-    let (mut queue, mut dropped) = (queue(), Vec::new());
-    let is_short = queue.early_bytes > Budget::now().early / 4 * 3;
-    for &(raster, _) in parts {
-        let Some(Raster { intents, .. }) = queue.rasters.get_mut(&raster) else { continue };
-        intents.note_due(intent, is_short);
-        let current = intents.first_current;
-        // Early blocks for tiles that have gone elsewhere would leave no room for the runs of those that have come instead.
-        let passed = queue.tied_to(raster, 0..current).filter(|key| queue.blocks[key].due.is_none());
-        dropped.extend(Vec::from_iter(passed).into_iter().filter_map(|key| queue.tie_again(key, current)));
-    }
-    if !dropped.is_empty() {
-        go_on(queue);
-        STARTED.notify_all();
+    let mut queue = queue();
+    for (raster, _) in parts {
+        queue.rasters.get_mut(raster).into_iter().for_each(|raster| raster.intents.note_due(intent));
     }
 }
 
@@ -276,9 +265,12 @@ fn remove_intent(intent: u64, parts: &[(u64, Rect)]) {
     for &(raster, rect) in parts {
         queue.rasters.get_mut(&raster).into_iter().for_each(|raster| raster.intents.remove(intent, rect));
     }
-    for &(raster, _) in parts {
-        let own = Vec::from_iter(queue.tied_to(raster, intent..intent + 1));
-        dropped.extend(own.into_iter().filter_map(|key| queue.tie_again(key, 0)));
+    for (_, key) in Vec::from_iter(queue.tied.range((intent, Key::default())..(intent + 1, Key::default())).copied()) {
+        let entry = queue.remove(key).expect("only entries are tied");
+        match entry.tie.and_then(|(rect, _)| queue.tie(key.0, rect)) {
+            tie @ Some(_) => queue.insert(key, Entry { tie, ..entry }),
+            None => dropped.push(entry),
+        }
     }
     go_on(queue);
     STARTED.notify_all();
@@ -456,26 +448,12 @@ impl Queue {
         }
     }
 
-    /// To the first intent from a number on.
-    fn tie(&self, raster: u64, rect: Rect, from: u64) -> Option<(Rect, u64)> {
-        Some((rect, self.rasters.get(&raster)?.intents.first_in(rect, from)?))
-    }
-
-    fn tied_to(&self, raster: u64, intents: Range<u64>) -> impl Iterator<Item = Key> {
-        let [start, end] = [intents.start, intents.end].map(|intent| (raster, intent, Key::default()));
-        self.tied.range(start..end).map(|&(.., key)| key)
-    }
-
-    /// Takes out an entry that no intent from a number on wants. What it gives must be dropped outside the lock.
-    fn tie_again(&mut self, key: Key, from: u64) -> Option<Entry> {
-        let entry = self.remove(key).expect("only entries are tied");
-        let Some(tie) = entry.tie.and_then(|(rect, _)| self.tie(key.0, rect, from)) else { return Some(entry) };
-        self.insert(key, Entry { tie: Some(tie), ..entry });
-        None
+    fn tie(&self, raster: u64, rect: Rect) -> Option<(Rect, u64)> {
+        Some((rect, self.rasters.get(&raster)?.intents.first_in(rect, 0)?))
     }
 
     fn new_entry(&mut self, file: &dyn Stored, block: Rect, phase: Phase) -> Entry {
-        let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect, 0));
+        let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect));
         Entry { id: self.tick(), due: None, tie, bytes: 0, phase, meter: Pulse::current().meter() }
     }
 
@@ -483,7 +461,7 @@ impl Queue {
         if let (Phase::Waiting { .. }, Some((hint, _))) = (&entry.phase, entry.due) {
             self.waiting.insert(hint, key);
         }
-        self.tied.extend(entry.tie.map(|(_, intent)| (key.0, intent, key)));
+        self.tied.extend(entry.tie.map(|(_, intent)| (intent, key)));
         self.held_bytes += entry.bytes;
         self.early_bytes += if entry.due.is_none() { entry.bytes } else { 0 };
         assert!(self.blocks.insert(key, entry).is_none(), "a block has two entries");
@@ -493,7 +471,7 @@ impl Queue {
     fn remove(&mut self, key: Key) -> Option<Entry> {
         let entry = self.blocks.remove(&key)?;
         entry.due.inspect(|(hint, _)| _ = self.waiting.remove(hint));
-        entry.tie.inspect(|&(_, intent)| _ = self.tied.remove(&(key.0, intent, key)));
+        entry.tie.inspect(|&(_, intent)| _ = self.tied.remove(&(intent, key)));
         self.held_bytes -= entry.bytes;
         self.early_bytes -= if entry.due.is_none() { entry.bytes } else { 0 };
         Some(entry)
@@ -572,21 +550,6 @@ mod tests {
         intents[4] = None;
         // 0 had been read, the tile of 4 has gone, and nobody wants 6, which ends the run.
         assert_eq!([0, 1, 3, 4, 5, 6, 7].map(taken), [None, Some(1), Some(3), None, Some(5), None, None]);
-    }
-
-    #[test]
-    fn a_tile_that_many_later_ones_have_passed_wants_nothing_until_its_own_turn() {
-        let mut intents = Intents::default();
-        (0..200).for_each(|number| intents.add(number, block(number)));
-        let is_wanted = |intents: &Intents, left| intents.distance_to((0, 0, [0, left]), block(left)).is_some();
-        intents.note_due(199, true);
-        assert!(is_wanted(&intents, 5));
-        (100..190).for_each(|number| intents.note_due(number, true));
-        assert!(!is_wanted(&intents, 5) && is_wanted(&intents, 195));
-        intents.note_due(190, false);
-        assert!(is_wanted(&intents, 5));
-        intents.note_due(4, true);
-        assert!(is_wanted(&intents, 5));
     }
 
     #[test]

@@ -40,8 +40,9 @@ A tile that is read by itself takes 181 requests, which cost as much as 12 s of 
 | With longer plans | 23,900 | 16,400 | 3.9 |
 | With dearer loans, and the cache kept | 33,100 | 6,600 | 3.8 |
 | With copies in spare memory, and fewer blocks dropped | 16,500 | 5,900 | 2.1 |
+| With none dropped, as it is now | 16,700 | 4,200 | 2.0 |
 
-The two nodes' speeds were far apart, and rounds overlap, so only the last step is surely a gain. About 4,000 of its requests are for the submission and for tables, and would not grow with the window. Processor time adds 0.5 cents, **so the goal of 2.2 is still missed on a cluster.** All but the first row dropped passed blocks, which has since been taken out.
+The two nodes' speeds were far apart, and rounds overlap, so only the fourth row is surely a gain. About 4,000 of the requests are for the submission and for tables, and would not grow with the window. Processor time adds 0.5 cents, **so the goal of 2.2 is still missed on a cluster.** The three middle rows dropped passed blocks, which was a wrong guess.
 We meant to time both programs in turns on a quiet machine, but its builds ran out of time.
 
 - **Tiles that woke unexpectedly had no copies.** A stack's copies now stay in any memory that is spare.
@@ -54,7 +55,7 @@ Early blocks begin with 512 MiB and grow by what has been read. On eight machine
 ## Wrong guesses
 
 - We took the reads of later rounds on eight machines for copies that a small cache had lost. The store's log showed that no node had fetched any of them before, but for hedges. They were loans of scattered tiles, at two requests each.
-- **We tried to withdraw the hints of lent tiles without a message.** A tile counted as gone once 64 later ones had become due, and its early blocks were dropped. But tiles are announced as they become ready, and run by their numbers. So many were passed for the whole job, and their blocks were fetched and dropped again and again. Even when that happened only while room was short, one process read 648 megapixels of COGs 1.31 times, against 1.05. It is taken out.
+- **We tried to withdraw the hints of lent tiles without a message.** A tile counted as gone once 64 later ones had become due, and its early blocks were dropped. But tiles are announced as they become ready, and run by their numbers. So many were passed for the whole job, and their blocks were fetched and dropped again and again. Even when that happened only while room was short, one process read 648 megapixels of COGs 1.31 times, against 1.05. Without it they are read 1.05 times again, in 743 requests a gigapixel where they had taken 1,294.
 - We expected empty blocks to matter. By arithmetic, 120 planes of zeros take 6 ms of a block's 130, so they are still inflated.
 
 ## What is left

@@ -37,8 +37,8 @@ The requests are not sampled, since a run of four tiles says nothing of the plan
 
 | One process, tiles of 512 | The dry run's seconds | Core-hours: said; taken | Requests: said; taken |
 |---|---|---|---|
-| COGs, 5 classes, 648 Mpx | 7 | 0.076; 0.049 | 247; about 660 |
+| COGs, 5 classes, 648 Mpx | 7 | 0.076; 0.042 | 247; 482 |
 | Shards, the same | 6 | 0.054; not run | 207; not run |
 | A stack, 180 classes, 163 Mpx | 16 to 32 | 0.059; 0.036 | 6,251; about 4,300 |
 
-These are single runs on a machine that was overloaded two to four times, and the jobs ran with earlier programs, whose looks for sidecars are left out here. **The core-hours lie within a factor of two, and the requests do not always.** They leave out the samples, which took 300 requests of those COGs, and all that a cluster reads twice.
+These are single runs on a machine that was overloaded two to four times, and the stack's job ran with an earlier program, whose looks for sidecars are left out here. **Both lie within a factor of two here, but only just.** The requests leave out the samples, which took 300 requests of those COGs, and all that a cluster reads twice.

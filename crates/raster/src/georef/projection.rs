@@ -15,6 +15,9 @@ use super::Georef;
 /// A change of datum that is stated to be this accurate is taken even if a grid would be better, as PROJ takes it.
 const ROUGH_METRES: f64 = 4.0;
 
+/// The registry has this change of datum to NAD27 as one to WGS 84.
+const MISLABELED: u32 = 6888;
+
 /// The radius of the ellipsoids of all modern datums, which lie within a few metres of each other.
 const MODERN_RADIUS: f64 = 6_378_137.0;
 
@@ -70,6 +73,7 @@ impl Projection {
         let definitions = [parse(from)?, parse(to)?];
         let [x, y] = for_crs(&definitions[0], around);
         let options = SelectionOptions::new()
+            .require_exact_area_match()
             .with_wgs84_pivot()
             .with_grid_provider(Arc::new(NoGrids))
             .with_area_of_interest(AreaOfInterest::source_crs_point(Coord::new(x, y)));
@@ -85,7 +89,7 @@ impl Projection {
                 other.ok_or("no change between their datums has a known accuracy")?
             }
             Err(_) if definitions.iter().all(is_modern) => {
-                build(options.with_coordinate_operation(no_shift())).map_err(|why| why.to_string())?
+                build(SelectionOptions::new().with_coordinate_operation(no_shift())).map_err(|why| why.to_string())?
             }
             Err(why) => {
                 let candidates =
@@ -146,7 +150,7 @@ fn metres(operation: &CoordinateOperationMetadata) -> Option<f64> {
 
 /// Of the registry's operations, the library ranks one without a stated accuracy too high, and gets some of those wrong.
 fn is_vouched_for(operation: &CoordinateOperationMetadata) -> bool {
-    operation.id.is_none() || operation.accuracy.is_some()
+    operation.id.is_none_or(|id| operation.accuracy.is_some() && id.0 != MISLABELED)
 }
 
 fn is_modern(crs: &CrsDef) -> bool {

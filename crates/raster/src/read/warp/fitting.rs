@@ -261,7 +261,8 @@ impl Fitter<'_> {
         // The source's rows and columns that one of the map's pixels spans.
         let spans = [0, 1].map(|axis| plane.steps[0][axis].hypot(plane.steps[1][axis]));
         let is_close = |&([y, x], position): &([usize; 2], [f64; 2])| {
-            let own = in_pixels(patch.line(rect.top + y as u64).at(&patch.column(rect.left + x as u64)));
+            let own =
+                in_pixels(patch.lines(rect.top + y as u64).map(|line| line.at(patch.column(rect.left + x as u64))));
             let allowed = |axis: usize| (ERROR_MAX * spans[axis].min(1.0)).max(ERROR_OF_ROUNDING);
             (0..2).all(|axis| (own[axis] - position[axis]).abs() <= allowed(axis))
         };

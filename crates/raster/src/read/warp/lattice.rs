@@ -14,6 +14,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub(super) const POINT_BITS: u32 = 16;
 /// Those of a node's weight.
 const WEIGHT_BITS: u32 = 40;
+/// Those that a line's slope has beyond a node's, and those of the weights of its bends.
+const SLOPE_BITS: u32 = 20;
+const BEND_BITS: u32 = 30;
 
 pub(super) const PATCH_SIDE_MAX: usize = 1 << 20;
 /// No node lies further from the source's corner, in pixels.
@@ -43,13 +46,16 @@ pub(super) struct Patch {
     pub reach: [u32; 2],
 }
 
-/// The weights of a patch's four rows or columns of nodes.
-pub(super) type Weights = [i64; 4];
+/// How far a column lies from its patch's first, and the weights of the two inner nodes there.
+pub(super) type Column = [i64; 3];
 
-/// One row of a patch, as four nodes that are relative to the patch's first.
+/// One row of a patch along one axis of the source: a straight line, and how far its inner nodes lie off that. So a pixel
+/// needs no product of more than 64 bits.
+#[derive(Clone, Copy)]
 pub(super) struct Line {
-    origin: Position,
-    nodes: [Position; 4],
+    start: i64,
+    slope: i64,
+    bends: [i64; 2],
 }
 
 /// A linear stand-in for a patch on some of its pixels, in pixels of the source.
@@ -68,22 +74,21 @@ pub(super) fn stops(side: usize) -> impl Iterator<Item = usize> + Clone {
     stops.into_iter().take(side)
 }
 
-/// Lagrange's, for a row or a column of a side.
-fn weights(side: usize, at: usize) -> Weights {
-    let mut weights = [0; 4];
-    for (weight, stop) in weights.iter_mut().zip(stops(side)) {
-        let product = |at: usize| -> i64 {
-            stops(side).filter(|&other| other != stop).map(|other| at as i64 - other as i64).product()
-        };
-        *weight = ((i128::from(product(at)) << WEIGHT_BITS) / i128::from(product(stop))) as i64;
+/// Lagrange's weight of one of the stops, for a row or a column of a side.
+fn weight(side: usize, stop: usize, at: usize, bits: u32) -> i64 {
+    let Some(own) = stops(side).nth(stop) else { return 0 };
+    let (mut above, mut below) = (1, 1);
+    for other in stops(side).filter(|&other| other != own) {
+        above *= at as i64 - other as i64;
+        below *= own as i64 - other as i64;
     }
-    weights
+    ((i128::from(above) << bits) / i128::from(below)) as i64
 }
 
+/// A number without so many of its bits, rounded. Only a damaged description overflows.
 #[inline(always)]
-fn blend(nodes: &[Position; 4], weights: &Weights, axis: usize) -> i64 {
-    let term = |stop: usize| i128::from(nodes[stop][axis]) * i128::from(weights[stop]);
-    ((term(0) + term(1) + term(2) + term(3) + (1 << (WEIGHT_BITS - 1))) >> WEIGHT_BITS) as i64
+fn shortened(number: i64, bits: u32) -> i64 {
+    number.wrapping_add(1 << (bits - 1)) >> bits
 }
 
 pub(super) fn in_pixels(position: Position) -> [f64; 2] {
@@ -92,23 +97,34 @@ pub(super) fn in_pixels(position: Position) -> [f64; 2] {
 
 impl Line {
     #[inline(always)]
-    pub fn at(&self, column: &Weights) -> Position {
-        [self.origin[0] + blend(&self.nodes, column, 0), self.origin[1] + blend(&self.nodes, column, 1)]
+    pub fn at(&self, [offset, first, second]: Column) -> i64 {
+        let bend = self.bends[0].wrapping_mul(first).wrapping_add(self.bends[1].wrapping_mul(second));
+        self.start + shortened(self.slope.wrapping_mul(offset), SLOPE_BITS) + shortened(bend, BEND_BITS)
     }
 }
 
 impl Patch {
-    pub fn line(&self, y: u64) -> Line {
-        let (origin, row) = (self.nodes[0][0], weights(self.rect.height, (y - self.rect.top) as usize));
-        let node = |stop: usize| {
-            let column = self.nodes.map(|nodes| [nodes[stop][0] - origin[0], nodes[stop][1] - origin[1]]);
-            [blend(&column, &row, 0), blend(&column, &row, 1)]
-        };
-        Line { origin, nodes: std::array::from_fn(node) }
+    /// For the source's rows and for its columns.
+    pub fn lines(&self, y: u64) -> [Line; 2] {
+        let Rect { top, height, width, .. } = self.rect;
+        let weights: [i64; 4] = std::array::from_fn(|stop| weight(height, stop, (y - top) as usize, WEIGHT_BITS));
+        [0, 1].map(|axis| {
+            let node = |stop: usize| {
+                let origin = self.nodes[0][stop][axis];
+                let term = |row: usize| i128::from(self.nodes[row][stop][axis] - origin) * i128::from(weights[row]);
+                origin + ((term(1) + term(2) + term(3) + (1 << (WEIGHT_BITS - 1))) >> WEIGHT_BITS) as i64
+            };
+            let (start, end) = (node(0), node(width.min(4) - 1));
+            let slope = ((end - start) << SLOPE_BITS) / (width as i64 - 1).max(1);
+            let straight = Line { start, slope, bends: [0; 2] };
+            let bend = |stop: usize| stops(width).nth(stop).map_or(0, |at| node(stop) - straight.at([at as i64, 0, 0]));
+            Line { bends: [bend(1), bend(2)], ..straight }
+        })
     }
 
-    pub fn column(&self, x: u64) -> Weights {
-        weights(self.rect.width, (x - self.rect.left) as usize)
+    pub fn column(&self, x: u64) -> Column {
+        let (width, at) = (self.rect.width, (x - self.rect.left) as usize);
+        [at as i64, weight(width, 1, at, BEND_BITS), weight(width, 2, at, BEND_BITS)]
     }
 
     /// `rect` must lie in it.
@@ -116,8 +132,10 @@ impl Patch {
         let columns = Vec::from_iter(stops(rect.width).map(|x| (x as f64, self.column(rect.left + x as u64))));
         let mut samples = Vec::with_capacity(16);
         for y in stops(rect.height) {
-            let line = self.line(rect.top + y as u64);
-            samples.extend(columns.iter().map(|(x, column)| ([y as f64, *x], in_pixels(line.at(column)))));
+            let lines = self.lines(rect.top + y as u64);
+            samples.extend(
+                columns.iter().map(|(x, column)| ([y as f64, *x], in_pixels(lines.map(|line| line.at(*column))))),
+            );
         }
         let origin = samples[0].1;
         let step = |end: usize, axis: usize| {
@@ -154,12 +172,11 @@ impl Patch {
 
     /// A description may come over the network.
     pub fn is_sound(&self, extent: Rect) -> bool {
-        let Rect { top, left, height, width } = self.rect;
         let is_small = |rect: Rect| rect.height.max(rect.width) <= PATCH_SIDE_MAX && rect.top.max(rect.left) < 1 << 32;
         let mut nodes = self.nodes.as_flattened().iter().flat_map(|&node| in_pixels(node));
         is_small(self.rect)
             && is_small(self.shown)
-            && extent.intersection(self.rect) == Some(Rect { top, left, height, width })
+            && extent.intersection(self.rect) == Some(self.rect)
             && self.rect.intersection(self.shown) == Some(self.shown)
             && nodes.all(|it| it.abs() <= NODE_MAX)
             && (self.reach == [0; 2] || self.reach_in_pixels().iter().all(|it| (1.0..=REACH_MAX.into()).contains(it)))

@@ -3,7 +3,10 @@
 //! A pixel has data if the source's pixel at its position has. Its value is then a mean of the pixels with data around
 //! that, whose weights fall linearly to 0 at the patch's reach. The weights are integers that add up exactly.
 
+use std::ops::Range;
+
 use seamline_model::Rect;
+use seamline_model::simd::Simd;
 
 use super::lattice::{POINT_BITS, Patch, Position};
 use crate::rects;
@@ -16,6 +19,7 @@ const WHOLE: u32 = 1 << (2 * FRACTION_BITS);
 
 /// A band is left out of a square of this side if it is all 0 there. Pixels of more taps come in smaller squares.
 const SQUARE_SIDE: usize = 16;
+const SQUARE: usize = SQUARE_SIDE * SQUARE_SIDE;
 const TAPS_OF_A_FULL_SQUARE: usize = 64;
 
 /// A float beyond this, such as the logit that rules a class out, is a sign and no amount. It is never mixed.
@@ -31,7 +35,7 @@ pub(super) struct Bands<T> {
 
 /// A pixel of the source's window, and its weight.
 #[derive(Clone, Copy)]
-pub(super) struct Tap {
+struct Tap {
     at: u32,
     weight: u32,
 }
@@ -43,11 +47,22 @@ struct Square {
     places: Vec<[u32; 2]>,
     /// The same number for each.
     taps: Vec<Tap>,
+    /// Room for the columns around one pixel.
+    across: Vec<(i64, i64)>,
+}
+
+/// The same where each pixel has four neighbours with data, row by row.
+struct Regular {
+    /// The place of each one's first neighbour in the source's window.
+    corners: [u32; SQUARE],
+    /// How far each lies below that, and to its right.
+    fractions: [[u32; SQUARE]; 2],
 }
 
 /// What a band holds.
 pub(super) trait Value: bytemuck::Pod + Default + PartialEq {
-    fn mean(plane: &[Self], taps: &[Tap]) -> Self;
+    /// Of values, each after its weight.
+    fn mean(terms: impl IntoIterator<Item = (u32, Self)>) -> Self;
 
     fn is_a_sign(self) -> bool;
 
@@ -56,8 +71,12 @@ pub(super) trait Value: bytemuck::Pod + Default + PartialEq {
 
 impl Value for u8 {
     #[inline(always)]
-    fn mean(plane: &[u8], taps: &[Tap]) -> u8 {
-        (taps.iter().fold(WHOLE / 2, |sum, tap| sum + tap.weight * u32::from(plane[tap.at as usize])) / WHOLE) as u8
+    fn mean(terms: impl IntoIterator<Item = (u32, u8)>) -> u8 {
+        let mut sum = WHOLE / 2;
+        for (weight, value) in terms {
+            sum += weight * u32::from(value);
+        }
+        (sum / WHOLE) as u8
     }
 
     #[inline(always)]
@@ -73,8 +92,12 @@ impl Value for u8 {
 
 impl Value for f32 {
     #[inline(always)]
-    fn mean(plane: &[f32], taps: &[Tap]) -> f32 {
-        taps.iter().fold(0.0, |sum, tap| sum + tap.weight as i32 as f32 * plane[tap.at as usize]) / WHOLE as f32
+    fn mean(terms: impl IntoIterator<Item = (u32, f32)>) -> f32 {
+        let mut sum = 0.0;
+        for (weight, value) in terms {
+            sum += weight as i32 as f32 * value;
+        }
+        sum / WHOLE as f32
     }
 
     #[inline(always)]
@@ -110,11 +133,17 @@ impl Axis {
         Axis { start: (start as i64) << POINT_BITS, length: length as i64, reach, taps }
     }
 
-    /// A position within the window, unless it lies outside.
+    /// A position from the window's start, with only the bits that count.
+    #[inline(always)]
+    fn relative(&self, position: i64) -> i64 {
+        const DROPPED: u32 = POINT_BITS - FRACTION_BITS;
+        (position - self.start + (1 << (DROPPED - 1))) >> DROPPED
+    }
+
+    /// The same, unless it lies outside.
     #[inline(always)]
     fn within(&self, position: i64) -> Option<i64> {
-        const DROPPED: u32 = POINT_BITS - FRACTION_BITS;
-        Some((position - self.start + (1 << (DROPPED - 1))) >> DROPPED).filter(|it| (0..self.length * ONE).contains(it))
+        Some(self.relative(position)).filter(|it| (0..self.length * ONE).contains(it))
     }
 
     /// Each row or column near that, and its weight. One outside the window has none.
@@ -139,116 +168,258 @@ impl Square {
             let (at, width) = ((top * width + left) as u32, width as u32);
             let places = [at, at + 1, at + width, at + width + 1];
             if valid.is_empty() || places.iter().all(|&at| valid[at as usize]) {
-                let [below, right] = [down, across].map(|it| (it & (ONE - 1)) as u32);
-                let [above, left] = [below, right].map(|it| ONE as u32 - it);
-                let weights = [above * left, above * right, below * left, below * right];
-                return self.taps.extend([0, 1, 2, 3].map(|tap| Tap { at: places[tap], weight: weights[tap] }));
+                let weights = four_weights([(down & (ONE - 1)) as u32, (across & (ONE - 1)) as u32]);
+                return self.taps.extend(places.into_iter().zip(weights).map(|(at, weight)| Tap { at, weight }));
             }
         }
         self.add_any_taps([rows, columns], [y, x], nearest, valid);
     }
 
     fn add_any_taps(&mut self, [rows, columns]: [&Axis; 2], [y, x]: Position, nearest: u32, valid: &[bool]) {
-        let counts = |at: i64, weight: i64| weight > 0 && (valid.is_empty() || valid[at as usize]);
-        let (rows, across) = (rows.around(y), columns.around(x));
-        let all = rows.flat_map(|(row, down)| {
-            across.clone().map(move |(column, across)| (row * columns.length + column, down * across))
-        });
-        let total: i64 = all.clone().filter(|&(at, weight)| counts(at, weight)).map(|(_, weight)| weight).sum();
-        let (first, share, mut left_over) = (self.taps.len(), f64::from(WHOLE) / total as f64, WHOLE);
-        self.taps.extend(all.map(|(at, weight)| {
-            let (at, weight) =
-                if counts(at, weight) { (at as u32, (weight as f64 * share) as u32) } else { (nearest, 0) };
-            left_over -= weight;
-            Tap { at, weight }
-        }));
-        let own = self.taps[first..].iter_mut().find(|tap| tap.at == nearest);
-        own.expect("the nearest pixel is within reach").weight += left_over;
+        self.across.clear();
+        self.across.extend(columns.around(x));
+        // The product of two weights may have 35 bits.
+        let (first, excess) = (self.taps.len(), if rows.reach * columns.reach > u32::MAX.into() { 3 } else { 0 });
+        for (row, down) in rows.around(y) {
+            self.taps.extend(self.across.iter().map(|&(column, across)| {
+                let (at, weight) = ((row * columns.length + column) as u32, (down * across) >> excess);
+                let counts = weight > 0 && (valid.is_empty() || valid[at as usize]);
+                if counts { Tap { at, weight: weight as u32 } } else { Tap { at: nearest, weight: 0 } }
+            }));
+        }
+        let taps = &mut self.taps[first..];
+        let share = f64::from(WHOLE) / taps.iter().map(|tap| u64::from(tap.weight)).sum::<u64>() as f64;
+        taps.iter_mut().for_each(|tap| tap.weight = (f64::from(tap.weight) * share) as u32);
+        let left_over = WHOLE - taps.iter().map(|tap| tap.weight).sum::<u32>();
+        taps.iter_mut().find(|tap| tap.at == nearest).expect("the nearest pixel is within reach").weight += left_over;
     }
 
     /// The mean of each pixel.
     #[inline(always)]
     fn mix<T: Value>(&self, taps: usize, plane: &[T], onto: &mut [T]) {
         for (&[place, _], taps) in self.places.iter().zip(self.taps.chunks_exact(taps)) {
-            onto[place as usize] = T::mean(plane, taps);
+            onto[place as usize] = T::mean(taps.iter().map(|tap| (tap.weight, plane[tap.at as usize])));
         }
     }
 
     /// The same for a band that has signs. A pixel keeps its own, and takes its own value for those of others.
     fn mix_around_signs<T: Value>(&self, taps: usize, plane: &[T], onto: &mut [T]) {
-        let mut amounts = Vec::with_capacity(taps);
         for (&[place, nearest], taps) in self.places.iter().zip(self.taps.chunks_exact(taps)) {
-            let amount = |&tap: &Tap| if plane[tap.at as usize].is_a_sign() { Tap { at: nearest, ..tap } } else { tap };
-            amounts.clear();
-            amounts.extend(taps.iter().map(amount));
             let own = plane[nearest as usize];
-            onto[place as usize] = if own.is_a_sign() { own } else { T::mean(plane, &amounts) };
+            let amount =
+                |tap: &Tap| (tap.weight, Some(plane[tap.at as usize]).filter(|it| !it.is_a_sign()).unwrap_or(own));
+            onto[place as usize] = if own.is_a_sign() { own } else { T::mean(taps.iter().map(amount)) };
         }
     }
+}
+
+impl Regular {
+    /// Takes the positions of a square's pixels, if each has four neighbours within the window. Gives their rows and columns.
+    #[inline(always)]
+    fn take(&mut self, axes: &[Axis; 2], positions: &[[i64; SQUARE]; 2]) -> Option<[Range<usize>; 2]> {
+        let mut firsts = [[0; SQUARE]; 2];
+        let mut spans = [0..0, 0..0];
+        for axis in 0..2 {
+            let (mut least, mut most) = (i64::MAX, 0);
+            for at in 0..SQUARE {
+                let from_centre = axes[axis].relative(positions[axis][at]) - ONE / 2;
+                (least, most) = (least.min(from_centre), most.max(from_centre));
+                firsts[axis][at] = (from_centre >> FRACTION_BITS) as u32;
+                self.fractions[axis][at] = (from_centre & (ONE - 1)) as u32;
+            }
+            if least < 0 || (most >> FRACTION_BITS) + 1 >= axes[axis].length {
+                return None;
+            }
+            spans[axis] = (least >> FRACTION_BITS) as usize..(most >> FRACTION_BITS) as usize + 2;
+        }
+        for at in 0..SQUARE {
+            self.corners[at] = firsts[0][at] * axes[1].length as u32 + firsts[1][at];
+        }
+        Some(spans)
+    }
+
+    /// What [`Square::mix`] gives, row by row.
+    #[inline(always)]
+    fn mix<T: Value>(&self, plane: &[T], width: usize) -> [T; SQUARE] {
+        let last = plane.len().checked_sub(width + 2).expect("a pixel has four neighbours");
+        let (upper, lower) = (&plane[..last + 2], &plane[width..][..last + 2]);
+        let mut pairs = [[[T::default(); 2]; SQUARE]; 2];
+        for (at, &corner) in self.corners.iter().enumerate() {
+            let corner = corner as usize;
+            assert!(corner <= last);
+            pairs[0][at].copy_from_slice(&upper[corner..corner + 2]);
+            pairs[1][at].copy_from_slice(&lower[corner..corner + 2]);
+        }
+        let mut means = [T::default(); SQUARE];
+        for at in 0..SQUARE {
+            let (weights, [[a, b], [c, d]]) =
+                (four_weights([self.fractions[0][at], self.fractions[1][at]]), [pairs[0][at], pairs[1][at]]);
+            means[at] = T::mean([(weights[0], a), (weights[1], b), (weights[2], c), (weights[3], d)]);
+        }
+        means
+    }
+}
+
+/// Those of a pixel's four neighbours, row by row, if it lies so far below and to the right of the first.
+#[inline(always)]
+fn four_weights([below, right]: [u32; 2]) -> [u32; 4] {
+    let (above, left) = (ONE as u32 - below, ONE as u32 - right);
+    [above * left, above * right, below * left, below * right]
+}
+
+/// Resamples one window of a source, a square of the map at a time.
+struct Painter<'a, T> {
+    source: &'a Bands<T>,
+    axes: [Axis; 2],
+    /// Empty if all of the window has data.
+    valid: &'a [bool],
+    /// The bands that are not all 0, and whether each has signs.
+    present: Vec<(usize, bool)>,
+    rounds: bool,
+    square: Square,
+    regular: Regular,
+}
+
+impl<T: Value> Painter<'_, T> {
+    #[inline(always)]
+    fn is_zero_in(&self, band: usize, [rows, columns]: &[Range<usize>; 2]) -> bool {
+        let plane = &self.source.planes[band];
+        rows.clone().all(|row| is_zero(&plane[row * self.source.rect.width..][columns.clone()]))
+    }
+
+    /// The usual case, in vectors: no pixel has a value yet, and each gets one from four neighbours. Says if it is that.
+    #[inline(always)]
+    fn paint_regular(&mut self, pixels: Rect, positions: &[[i64; SQUARE]; 2], onto: &mut Bands<T>) -> bool {
+        let (width, rect) = (self.source.rect.width, onto.rect);
+        let rows = || (pixels.top..pixels.bottom()).map(move |y| rects::index(rect, y, pixels.left));
+        if rows().any(|first| any(&onto.valid[first..][..pixels.width], true)) {
+            return false;
+        }
+        let Some(spans) = self.regular.take(&self.axes, positions) else { return false };
+        if !self.valid.is_empty()
+            && spans[0].clone().any(|row| any(&self.valid[row * width..][spans[1].clone()], false))
+        {
+            return false;
+        }
+        rows().for_each(|first| onto.valid[first..][..pixels.width].fill(true));
+        for &(band, _) in self.present.iter().filter(|&&(band, _)| !self.is_zero_in(band, &spans)) {
+            let mut means = self.regular.mix(&self.source.planes[band], width);
+            if self.rounds {
+                means.iter_mut().for_each(|mean| *mean = mean.rounded());
+            }
+            let own = &mut onto.planes[band];
+            own.resize(rect.area(), T::default());
+            for (first, row) in rows().zip(means.as_chunks::<SQUARE_SIDE>().0) {
+                match pixels.width {
+                    SQUARE_SIDE => own[first..][..SQUARE_SIDE].copy_from_slice(row),
+                    width => own[first..][..width].copy_from_slice(&row[..width]),
+                }
+            }
+        }
+        true
+    }
+
+    /// Any case, pixel by pixel.
+    fn paint_any(&mut self, pixels: Rect, positions: &[[i64; SQUARE]; 2], onto: &mut Bands<T>) {
+        let (axes, taps) = (self.axes, self.axes[0].taps * self.axes[1].taps);
+        self.square.places.clear();
+        self.square.taps.clear();
+        let (mut least, mut most) = ([i64::MAX; 2], [0; 2]);
+        for (row, column) in (0..pixels.height).flat_map(|row| (0..pixels.width).map(move |column| (row, column))) {
+            let place = rects::index(onto.rect, pixels.top + row as u64, pixels.left + column as u64);
+            let at = row * SQUARE_SIDE + column;
+            let (y, x) = (axes[0].within(positions[0][at]), axes[1].within(positions[1][at]));
+            let (false, Some(y), Some(x)) = (onto.valid[place], y, x) else { continue };
+            let nearest = ((y >> FRACTION_BITS) * axes[1].length + (x >> FRACTION_BITS)) as u32;
+            if self.valid.is_empty() || self.valid[nearest as usize] {
+                onto.valid[place] = true;
+                (least, most) = ([least[0].min(y), least[1].min(x)], [most[0].max(y), most[1].max(x)]);
+                self.square.places.push([place as u32, nearest]);
+                if taps > 1 {
+                    self.square.add_taps(&axes, [y, x], nearest, self.valid);
+                }
+            }
+        }
+        if self.square.places.is_empty() {
+            return;
+        }
+        let spans = [0, 1].map(|axis| {
+            let Axis { reach, length, .. } = axes[axis];
+            let (first, last) = ((least[axis] - reach) >> FRACTION_BITS, (most[axis] + reach) >> FRACTION_BITS);
+            first.max(0) as usize..(last + 1).min(length) as usize
+        });
+        let square = &self.square;
+        for &(band, has_signs) in self.present.iter().filter(|&&(band, _)| !self.is_zero_in(band, &spans)) {
+            let (plane, own) = (&self.source.planes[band], &mut onto.planes[band]);
+            own.resize(onto.rect.area(), T::default());
+            match taps {
+                1 => square.places.iter().for_each(|&[place, nearest]| own[place as usize] = plane[nearest as usize]),
+                _ if has_signs => square.mix_around_signs(taps, plane, own),
+                _ => square.mix(taps, plane, own),
+            }
+            if self.rounds {
+                square.places.iter().for_each(|&[place, _]| own[place as usize] = own[place as usize].rounded());
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn any(flags: &[bool], wanted: bool) -> bool {
+    flags.iter().fold(false, |any, &flag| any | (flag == wanted))
 }
 
 /// Gives a value to each pixel of `part` that has none yet, and for which the source has data. The source must hold the
 /// [window](Patch::window) of that part. Whole numbers stay whole.
 #[inline(always)]
-pub(super) fn paint<T: Value>(patch: &Patch, part: Rect, source: &Bands<T>, is_whole: bool, onto: &mut Bands<T>) {
+pub(super) fn paint<S: Simd, T: Value>(
+    patch: &Patch,
+    part: Rect,
+    source: &Bands<T>,
+    is_whole: bool,
+    onto: &mut Bands<T>,
+) {
     let window = source.rect;
     let axes =
         [Axis::new(window.top, window.height, patch.reach[0]), Axis::new(window.left, window.width, patch.reach[1])];
-    let taps = axes[0].taps * axes[1].taps;
-    let valid = if source.valid.iter().fold(true, |all, valid| all & valid) { &[] } else { &source.valid[..] };
-    let has_signs = |plane: &[T]| plane.iter().fold(false, |any, value| any | value.is_a_sign());
-    let present = source.planes.iter().enumerate().filter(|(_, plane)| !plane.is_empty());
-    let present = Vec::from_iter(present.map(|(band, plane)| (band, &plane[..], has_signs(plane))));
-    let lines = Vec::from_iter((part.top..part.bottom()).map(|y| patch.line(y)));
+    let mut present = Vec::new();
+    for (band, plane) in source.planes.iter().enumerate().filter(|(_, plane)| !plane.is_empty()) {
+        present.push((band, plane.iter().fold(false, |any, value| any | value.is_a_sign())));
+    }
+    let may_be_regular =
+        !S::PLAIN && axes.iter().all(|axis| axis.reach == ONE) && present.iter().all(|(_, has_signs)| !has_signs);
+    let mut painter = Painter {
+        source,
+        axes,
+        valid: if any(&source.valid, false) { &source.valid } else { &[] },
+        present,
+        rounds: is_whole && size_of::<T>() > 1,
+        square: Square::default(),
+        regular: Regular { corners: [0; SQUARE], fractions: [[0; SQUARE]; 2] },
+    };
+    let lines = Vec::from_iter((part.top..part.bottom()).map(|y| patch.lines(y)));
     let columns = Vec::from_iter((part.left..part.right()).map(|x| patch.column(x)));
-    let (mut square, side) = (Square::default(), if taps <= TAPS_OF_A_FULL_SQUARE { SQUARE_SIDE } else { 2 });
-    for pixels in rects::parts(Rect { top: 0, left: 0, ..part }, side, side) {
-        square.places.clear();
-        square.taps.clear();
-        let (mut least, mut most) = ([i64::MAX; 2], [0; 2]);
-        for y in pixels.top..pixels.bottom() {
-            let (line, first) = (&lines[y as usize], rects::index(onto.rect, part.top + y, part.left + pixels.left));
-            let row = columns[pixels.left as usize..].iter().zip(&mut onto.valid[first..][..pixels.width]);
-            for (place, (column, has_value)) in (first as u32..).zip(row) {
-                let position = line.at(column);
-                let (false, Some(y), Some(x)) = (*has_value, axes[0].within(position[0]), axes[1].within(position[1]))
-                else {
-                    continue;
-                };
-                let nearest = ((y >> FRACTION_BITS) * axes[1].length + (x >> FRACTION_BITS)) as u32;
-                if valid.is_empty() || valid[nearest as usize] {
-                    *has_value = true;
-                    (least, most) = ([least[0].min(y), least[1].min(x)], [most[0].max(y), most[1].max(x)]);
-                    square.places.push([place, nearest]);
-                    if taps > 1 {
-                        square.add_taps(&axes, [y, x], nearest, valid);
-                    }
+    let side = if axes[0].taps * axes[1].taps <= TAPS_OF_A_FULL_SQUARE { SQUARE_SIDE } else { 2 };
+    let mut positions = [[0; SQUARE]; 2];
+    for own in rects::parts(Rect { top: 0, left: 0, ..part }, side, side) {
+        let (lines, columns) = (&lines[own.top as usize..][..own.height], &columns[own.left as usize..][..own.width]);
+        // A thin square is not worth the lanes that it would leave idle.
+        let is_regular = may_be_regular && 8 * own.area() >= SQUARE;
+        // Beyond its pixels, the last row and column are repeated.
+        let mut lanes = [[0; SQUARE_SIDE]; 3];
+        for lane in 0..SQUARE_SIDE {
+            [lanes[0][lane], lanes[1][lane], lanes[2][lane]] = columns[lane.min(own.width - 1)];
+        }
+        for row in 0..if is_regular { SQUARE_SIDE } else { own.height } {
+            for (positions, line) in positions.iter_mut().zip(&lines[row.min(own.height - 1)]) {
+                for (lane, position) in positions.as_chunks_mut::<SQUARE_SIDE>().0[row].iter_mut().enumerate() {
+                    *position = line.at([lanes[0][lane], lanes[1][lane], lanes[2][lane]]);
                 }
             }
         }
-        if square.places.is_empty() {
-            continue;
-        }
-        let [rows, within_row] = [0, 1].map(|axis| {
-            let Axis { reach, length, .. } = axes[axis];
-            let (first, last) = ((least[axis] - reach) >> FRACTION_BITS, (most[axis] + reach) >> FRACTION_BITS);
-            first.max(0) as usize..(last + 1).min(length) as usize
-        });
-        for &(band, plane, has_signs) in &present {
-            if rows.clone().all(|row| is_zero(&plane[row * window.width..][within_row.clone()])) {
-                continue;
-            }
-            let own = &mut onto.planes[band];
-            own.resize(onto.rect.area(), T::default());
-            match taps {
-                1 => square.places.iter().for_each(|&[place, nearest]| own[place as usize] = plane[nearest as usize]),
-                _ if has_signs => square.mix_around_signs(taps, plane, own),
-                4 => square.mix(4, plane, own),
-                _ => square.mix(taps, plane, own),
-            }
-            if is_whole && size_of::<T>() > 1 {
-                square.places.iter().for_each(|&[place, _]| own[place as usize] = own[place as usize].rounded());
-            }
+        let pixels = Rect { top: part.top + own.top, left: part.left + own.left, ..own };
+        if !(is_regular && painter.paint_regular(pixels, &positions, onto)) {
+            painter.paint_any(pixels, &positions, onto);
         }
     }
 }

@@ -134,7 +134,7 @@ impl Reader {
                 if !opened.is_void(window)? {
                     // Windows overlap, so no block is ever read just once.
                     let source = reading_again(|| T::read(&opened, window))?;
-                    vectorised!(opened.isa, _S => paint(patch, part, &source, self.header.is_whole, &mut bands));
+                    vectorised!(opened.isa, S => paint::<S, T>(patch, part, &source, self.header.is_whole, &mut bands));
                 }
             }
         }

@@ -95,10 +95,13 @@ def readable(name: str) -> str:
     if (text := index_as_geojson(name)) is None:
         return name
 
-    def make(folder: Path) -> None:
-        (folder / "index.geojson").write_text(text)
+    # A series names its dates after their files.
+    copy = Path(name).with_suffix(".geojson").name
 
-    return str(kept(name, text, make) / "index.geojson")
+    def make(folder: Path) -> None:
+        (folder / copy).write_text(text)
+
+    return str(kept(name, text, make) / copy)
 
 
 def name_for(key: Any) -> str:

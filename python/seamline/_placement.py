@@ -49,7 +49,7 @@ class Placement:
 
 def crs_text(crs: Any) -> str | None:
     """Of a code, a text, or a CRS of pyproj or rasterio."""
-    return None if crs is None else str(crs.to_string() if hasattr(crs, "to_string") else crs)
+    return None if crs is None else str(crs.to_wkt() if hasattr(crs, "to_wkt") else crs)
 
 
 def index_as_geojson(name: str) -> str | None:

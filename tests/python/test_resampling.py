@@ -123,6 +123,23 @@ def test_values_are_bilinear_means_of_the_pixels_with_data_and_holes_stay_holes(
     assert kind == np.float32 or not np.nansum(found % 1)
 
 
+ALBERS = "+proj=aea +lat_1=29.5 +lat_2=45.5 +lat_0=23 +lon_0=-96 +x_0=7000 +datum=WGS84"
+CONIC = "+proj=lcc +lat_1=30 +lat_2=60 +lat_0=40 +lon_0=-97 +x_0=7000 +y_0=900 +datum=WGS84"
+
+
+@pytest.mark.parametrize("crs", [ALBERS, CONIC, "+proj=laea +lat_0=45 +lon_0=-100 +datum=WGS84"])
+@pytest.mark.parametrize("form", ["WKT1_GDAL", "WKT1_ESRI", "WKT2_2019"])
+def test_a_crs_without_a_code_is_read_and_written_as_proj_means_it(crs, form):
+    write("ramp.tif", np.indices((80, 80), np.float32), **around(32615, -92, 40, 40, 80))
+    grid = _native.Reader("ramp.tif", False, (None, pyproj.CRS(crs).to_wkt(form), 20))
+    written, transform = grid.georeference
+    assert pyproj.Transformer.from_crs(crs, written).transform(1e5, 2e6) == pytest.approx((1e5, 2e6), abs=1e-3)
+    write("like.tif", np.zeros(grid.shape[1:], np.uint8), crs=crs, transform=Affine.from_gdal(*transform))
+    found, expected = resampled("ramp.tif", "like.tif"), positions("ramp.tif", "like.tif")
+    inside = (abs(expected - 39.5) < 39.5).all(0)
+    assert inside.sum() > 23_000 and abs(found - expected)[:, inside].max() < 1 / 16
+
+
 def test_finer_pixels_are_averaged():
     write("fine.tif", np.uint8(np.indices((120, 120)).sum(0) % 2 * 200), transform=Affine(1, 0, 5e5, 0, -1, 4e6))
     assert (abs(resampled("fine.tif", None, "EPSG:32633", 5)[0, 1:-1, 1:-1] - 100) <= 1).all()
@@ -193,16 +210,33 @@ def test_a_guide_with_the_same_pixels_may_have_another_extent():
             run("label", scores, "--guide", guide, *JOB, *window)["digest"] for guide in (cut, write("all.tif", IMAGE))
         }
         assert len(digests) == 1
+    neighbour = write("next.tif", IMAGE, transform=rasters.TRANSFORM @ Affine.translation(230, 0))
+    assert "different grid" in refusal("label", scores, "--guide", neighbour, *JOB)
 
 
-def test_an_update_reads_only_around_the_file_that_has_changed():
+def test_the_dates_of_a_series_share_the_grid_that_holds_them_all():
+    write("2020.tif", BYTES[:, :90, :90], photometric="minisblack")
+    write(
+        "2021.tif",
+        BYTES[:, 50:140, 50:140],
+        photometric="minisblack",
+        transform=rasters.TRANSFORM @ Affine.translation(50, 50),
+    )
+    run("label", "2020.tif", "2021.tif", *JOB[:-1], "map-{date}.tif", *OTHER)
+    expected = np.minimum(*(nearest(f"{year}.tif", "map-2020.tif", np.zeros((90, 90)), 1) for year in (2020, 2021)))
+    has_label = rasters.read("map-2021.tif") != 255
+    assert (has_label == (expected == 0)).mean() > 0.999 and has_label.sum() > 0.99 * 14_600 * (0.3 / 0.4) ** 2
+
+
+@pytest.mark.parametrize("named", [(), ("--changed", "parts/0 0.tif")])
+def test_an_update_reads_only_around_the_file_that_has_changed(named):
     _, logits = rasters.speckled(2, 400, 400, 3)
     mosaic = rasters.write_mosaic("a.vrt", logits, [100, 200, 300], [100, 200, 300])
     job = mosaic, "--scores", "logits", "--threads", 2, "--tile", 32, "--crs", "EPSG:3035", "--resolution", 0.3
     run("label", *job, "-o", "map.tif")
     before = rasters.read("map.tif")
     write("parts/0 0.tif", 9 * logits[::-1, :100, :100].copy())
-    done = run("label", *job, "-o", "map.tif", "--update")
+    done = run("label", *job, "-o", "map.tif", "--update", *named)
     fresh = run("label", *job, "-o", "fresh.tif")
     assert done["score"] <= fresh["bound"] and fresh["score"] <= done["bound"]
     after = rasters.read("map.tif")
@@ -242,9 +276,11 @@ MISTAKES = {
     "the whole grid": ({}, "--like", "a.tif", "--resolution", 3),
     "above 0": ({}, "--crs", "EPSG:3035", "--resolution", -1),
     "--crs will not do": ({}, "--crs", "EPSG:1", "--resolution", 1),
+    "PROJ string": ({}, "--crs", ALBERS, "--resolution", 1),
     "unit of --crs": ({}, "--crs", "EPSG:4326", "--resolution", 10),
     "beyond the world": ({"crs": "EPSG:4326", "transform": Affine(1, 0, 0, 0, -1, 99)}, "--crs", "EPSG:3857", "--resolution", 1e4),
     "datum grid": (NAD27, "--crs", "EPSG:5070", "--resolution", 1),
+    "only by its EPSG code": ({"crs": "+proj=stere +lat_0=45 +lon_0=10 +datum=WGS84"}, *OTHER),
     "wholly outside": ({"crs": "EPSG:32634"}, "--like", "like.tif"),
     "georeference": ({"crs": None, "transform": None}, "--like", "like.tif"),
 }  # fmt: skip

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seamline_model::{Grid, InputError, Shape, power_of_two};
-use seamline_raster::{Coverage, Legend, Provenance, side_by_side, unclouded};
+use seamline_model::{Grid, InputError, Rect, Shape, power_of_two};
+use seamline_raster::{Coverage, Legend, Provenance, Target, side_by_side, unclouded};
 use seamline_series::{Changes, LabelConfig, Series};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -125,8 +125,15 @@ impl SeriesModel {
         if let Some(other) = inputs.iter().find(|input| !is_raster(input) && reading.weights.is_none()) {
             return invalid(&format!("{other} is no raster, and each date of a series must be one"));
         }
+        let grid_of = |input: &&str| {
+            let corner = Rect { top: 0, left: 0, height: 1, width: 1 };
+            Ok::<_, InputError>(map.placing()?.describe(input, &|_| Some(corner))?.header)
+        };
+        let has_own_grids = map.crs.is_some() && inputs.iter().all(|input| is_raster(input));
+        let shared = has_own_grids.then(|| Target::around(&side_by_side(&inputs, DESCRIBERS, grid_of)?)).transpose()?;
         let describe = |&date: &usize| {
             let mut own = Reading { series: SeriesReading::default(), ..reading.clone() };
+            own.map.grid_of_series.clone_from(&shared);
             (own.map.guide, own.map.pins) = (guides[date].clone(), pins[date].clone());
             (own.map.change_cost, own.map.change_cost_in_series) = (None, Some(dates.change_cost));
             match Model::describe(inputs[date], &own, goal, settings)? {

@@ -61,7 +61,11 @@ impl Change {
                 let bounds = file.header.georef.transform.map(|it| Bounds::of_grid(it, file.header.extent()));
                 let (height, width) = (index.shape.height, index.shape.width);
                 let bounds = bounds.ok_or_else(|| invalid(format!("{name} lies nowhere; {fix}")))?;
-                file.laid_on(&Header { height, width, georef: georef.clone(), ..Header::default() }, "the map")?;
+                let grid = Header { height, width, georef: georef.clone(), ..Header::default() };
+                if ["like", "crs"].iter().any(|flag| index.map.reading.contains_key(*flag)) {
+                    return file.reach_on(&grid).map(Some);
+                }
+                file.laid_on(&grid, "the map")?;
                 bounds
             }
         };

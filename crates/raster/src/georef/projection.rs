@@ -11,12 +11,13 @@ use proj_core::{CoordinateOperation, CoordinateOperationMetadata, OperationDomai
 use proj_core::{GeographicCrsDef, SelectionOptions, SkippedOperationReason, Transform};
 
 use super::Georef;
+use super::spelling::respelt;
 
 /// A change of datum that is stated to be this accurate is taken even if a grid would be better, as PROJ takes it.
 const ROUGH_METRES: f64 = 4.0;
 
-/// The registry has this change of datum to NAD27 as one to WGS 84.
-const MISLABELED: u32 = 6888;
+/// The registry has this change of datum as one to WGS 84.
+const MISLABELED: &str = "Ocotepeque 1935 to NAD27";
 
 /// The radius of the ellipsoids of all modern datums, which lie within a few metres of each other.
 const MODERN_RADIUS: f64 = 6_378_137.0;
@@ -45,18 +46,29 @@ impl GridProvider for NoGrids {
 impl Georef {
     /// The CRS that a user has named, in a form that every output can hold.
     pub(crate) fn of_crs(text: &str) -> Result<Georef, String> {
-        let parsed = proj_wkt::parse_crs(text).map_err(|why| why.to_string())?;
+        let parse = |text: &str| proj_wkt::parse_crs(text).map_err(|why| why.to_string());
+        let parsed = match (parse(text), super::epsg_of(text)) {
+            (_, Some(code)) => parse(&format!("EPSG:{code}"))?,
+            (Ok(known), _) if known.epsg() != 0 => known,
+            (Err(why), _) if !text.contains(['[', '+']) => return Err(why),
+            _ => parse(&respelt(text)?)?,
+        };
         let flat = parsed.horizontal_crs().filter(|crs| crs.is_geographic() || crs.is_projected());
         let flat = flat.ok_or("it is neither projected nor geographic")?;
         let crs = match flat.epsg() {
-            0 => proj_wkt::to_wkt(&flat).map_err(|why| why.to_string())?,
+            0 if text.contains('[') => text.trim().into(),
+            // The library writes some of those as the WKT of another CRS.
+            0 => return Err("a map cannot record a PROJ string".into()),
             code => format!("EPSG:{code}"),
         };
         Ok(Georef { crs: Some(crs), ..Georef::default() })
     }
 
-    fn for_the_library(&self) -> Option<String> {
-        self.epsg().map(|code| format!("EPSG:{code}")).or_else(|| self.to_text())
+    fn for_the_library(&self) -> Result<String, String> {
+        match self.epsg() {
+            Some(code) => Ok(format!("EPSG:{code}")),
+            None => respelt(&self.to_text().ok_or("one of the CRSs is of a rare kind")?),
+        }
     }
 }
 
@@ -68,7 +80,8 @@ impl Projection {
             let period = texts.iter().flatten().find_map(|text| period_of(&proj_wkt::parse_crs(text).ok()?));
             return Ok(Projection { transforms: None, periods: [period; 2] });
         }
-        let [Some(from), Some(to)] = &texts else { return Err("one of the CRSs is of a rare kind".into()) };
+        let [from, to] = texts;
+        let (from, to) = (&from?, &to?);
         let parse = |text: &str| proj_wkt::parse_crs(text).map_err(|why| why.to_string());
         let definitions = [parse(from)?, parse(to)?];
         let [x, y] = for_crs(&definitions[0], around);
@@ -150,7 +163,7 @@ fn metres(operation: &CoordinateOperationMetadata) -> Option<f64> {
 
 /// Of the registry's operations, the library ranks one without a stated accuracy too high, and gets some of those wrong.
 fn is_vouched_for(operation: &CoordinateOperationMetadata) -> bool {
-    operation.id.is_none_or(|id| operation.accuracy.is_some() && id.0 != MISLABELED)
+    (operation.id.is_none() || operation.accuracy.is_some()) && !operation.name.contains(MISLABELED)
 }
 
 fn is_modern(crs: &CrsDef) -> bool {

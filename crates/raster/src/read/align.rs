@@ -28,6 +28,15 @@ impl Header {
         self.georef.moved(corner).differs(&other.georef, other.height, other.width).map_or(Ok(corner), Err)
     }
 
+    /// Whether another has the same pixels, and half of the smaller of the two lies in both. A neighbour's does not.
+    pub(super) fn shares_ground_with(&self, other: &Header) -> bool {
+        self.corner_of(other).is_ok_and(|corner| {
+            let shared =
+                Frame { size: [self.height, self.width], corner: corner.map(|it| it as i32) }.covered_by(other);
+            shared.area() >= self.extent().area().min(other.extent().area()).div_ceil(2)
+        })
+    }
+
     /// The grid that holds all these, if they have the same pixels.
     pub(super) fn around(parts: &[Header]) -> Option<Header> {
         let (first, mut least, mut most) = (parts.first()?, [0; 2], [0; 2]);

@@ -29,10 +29,10 @@ pub struct Placing {
 type Solved = dyn Fn(&Header) -> Option<Rect> + Sync;
 
 /// The grid that a raster is read on.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Target(Choice);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 enum Choice {
     #[default]
     Own,
@@ -71,7 +71,8 @@ impl Target {
         if !(resolution.is_normal() && resolution > 0.0) {
             return Err(InputError::Invalid(format!("--resolution is {resolution}; give a pixel's size, above 0")));
         }
-        let unknown = |why| InputError::Invalid(format!("--crs will not do: {why}; give a code such as EPSG:5070"));
+        let unknown =
+            |why| InputError::Invalid(format!("--crs will not do: {why}; give a code such as EPSG:5070, or WKT"));
         Ok(Target(Choice::Crs { crs: Georef::of_crs(crs).map_err(unknown)?, resolution }))
     }
 
@@ -80,6 +81,12 @@ impl Target {
         let Header { height, width, .. } = *raster;
         let grid = Header { height, width, georef: raster.georef.clone(), ..Header::default() };
         Target(Choice::Like { name: name.into(), grid: grid.into(), resamples })
+    }
+
+    /// The grid that holds all these, which must have the same pixels.
+    pub fn around(grids: &[Header]) -> Result<Target, InputError> {
+        let too_large = || InputError::Invalid("the inputs lie too far apart for one grid; give --like RASTER".into());
+        Ok(Target::of("the map", &Header::around(grids).ok_or_else(too_large)?, true))
     }
 
     /// Checks codes of classes, which may cover only a part of the grid of a model that has this name.
@@ -235,7 +242,10 @@ impl Request<'_> {
     }
 
     fn can_move(&self, own: &Header, grid: &Header) -> bool {
-        own.is_placed() && grid.is_placed() && (self.target.resamples() || grid.corner_of(own).is_ok())
+        let is_own_grid = || matches!(self.target, Choice::Own) && grid.corner_of(own).is_ok();
+        own.is_placed()
+            && grid.is_placed()
+            && (self.target.resamples() || is_own_grid() || grid.shares_ground_with(own))
     }
 
     /// These layers on a grid. A guide that may not be moved there stays where it is, and is refused by its scores.

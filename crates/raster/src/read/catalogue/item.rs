@@ -1,6 +1,6 @@
 //! One STAC item, or one feature of a tile index.
 
-use chrono::{DateTime, NaiveDate, NaiveDateTime};
+use chrono::{DateTime, FixedOffset, NaiveDate, NaiveDateTime};
 use seamline_model::InputError;
 use seamline_store::Place;
 use serde_json::Value;
@@ -97,7 +97,7 @@ fn is_raster(asset: &Value) -> bool {
 
 /// A time without a zone is in UTC.
 fn microseconds(text: &str) -> Option<i64> {
-    let zoned = DateTime::parse_from_rfc3339(text).ok().map(|time| time.naive_utc());
+    let zoned = text.parse::<DateTime<FixedOffset>>().ok().map(|time| time.naive_utc());
     let plain = || text.replace(' ', "T").parse::<NaiveDateTime>().ok();
     let time = zoned.or_else(plain).or_else(|| text.parse::<NaiveDate>().ok()?.and_hms_opt(0, 0, 0))?;
     Some(time.and_utc().timestamp_micros())

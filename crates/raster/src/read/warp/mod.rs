@@ -245,6 +245,15 @@ impl Raster {
         Warp { holds_logits, ..warp }.into_raster(self.place)
     }
 
+    /// All the pixels of a map's grid that would take in some of its own.
+    pub fn reach_on(&self, grid: &Header) -> Result<Rect, InputError> {
+        let is_placed = self.header.is_placed() && grid.is_placed();
+        let fitted = is_placed.then(|| fitting::fit(&self.header, grid, Method::Bilinear)).transpose();
+        let patches = fitted.map_err(|why| self.place.invalid(why))?.into_iter().flat_map(|fitted| fitted.lattice.0);
+        let outside = || self.place.invalid("it lies wholly outside the map; check that the two belong together");
+        lattice::hull(patches.map(|patch| patch.shown)).ok_or_else(outside)
+    }
+
     /// The grid that it is resampled to and the method, for the record. `None` if all its pixels are read as they are.
     pub fn resampling(&self) -> Option<Value> {
         let warp = self.version.warp.as_ref()?;

@@ -113,7 +113,14 @@ impl Value for f32 {
 
 #[inline(always)]
 pub(super) fn is_zero<T: Value>(values: &[T]) -> bool {
-    bytemuck::cast_slice::<T, u8>(values).iter().fold(0, |all, byte| all | byte) == 0
+    // The last word overlaps those before, so that a short row takes no loop over its bytes.
+    let bytes = bytemuck::cast_slice::<T, u8>(values);
+    let Some(&last) = bytes.last_chunk() else { return bytes.iter().all(|&byte| byte == 0) };
+    let mut any = u128::from_ne_bytes(last);
+    for &word in bytes.as_chunks().0 {
+        any |= u128::from_ne_bytes(word);
+    }
+    any == 0
 }
 
 /// How the taps of a pixel lie along one axis of a window.
@@ -232,8 +239,8 @@ impl Regular {
             }
             spans[axis] = (least >> FRACTION_BITS) as usize..(most >> FRACTION_BITS) as usize + 2;
         }
-        for at in 0..SQUARE {
-            self.corners[at] = firsts[0][at] * axes[1].length as u32 + firsts[1][at];
+        for (at, corner) in self.corners.iter_mut().enumerate() {
+            *corner = firsts[0][at] * axes[1].length as u32 + firsts[1][at];
         }
         Some(spans)
     }

@@ -46,7 +46,7 @@ impl Stored for u8 {
         let with_data = layer.each_byte_band(rect, |Band { values, stride }| {
             let rows = (0..rect.height).map(|row| &values[row * stride..][..rect.width]);
             let mut plane = Vec::new();
-            if !vectorised!(layer.isa, _S => rows.clone().all(is_zero)) {
+            if !vectorised!(layer.isa, _S => are_zero(values, stride, rect)) {
                 plane.reserve_exact(rect.area());
                 rows.for_each(|row| plane.extend_from_slice(row));
             }
@@ -81,6 +81,17 @@ impl Stored for f32 {
         layer.read_bands(rect, &mut pixels)?;
         Ok(Bands { rect, planes: planes_of(&pixels.values, rect.area()), valid: pixels.valid })
     }
+}
+
+/// Whether the rows of a band, which begin so many bytes apart, are all 0.
+#[inline(always)]
+fn are_zero(values: &[u8], stride: usize, rect: Rect) -> bool {
+    for row in 0..if stride == 0 { 1 } else { rect.height } {
+        if !is_zero(&values[row * stride..][..rect.width]) {
+            return false;
+        }
+    }
+    true
 }
 
 fn planes_of<T: Value>(values: &[T], area: usize) -> Vec<Vec<T>> {

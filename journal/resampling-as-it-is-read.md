@@ -52,7 +52,23 @@ All are of the `quick` profile, on a machine that was overloaded three to five t
 
 **252 overlapping COGs in two zones,** from Dubai's U-Net, as STAC items with `--like`: 99.82% of the labels equal those of `gdalwarp`'s copy, and the mean IoU is 0.5558 against 0.5557. Scores at 8 m under the image at 1 m reach a mean IoU of **0.536**.
 
-FIGURES
+**Time.** These are processor seconds of whole commands with a guide, on one thread, by turns. The watersheds have 3072 x 3072 pixels and the new seed 4711, as `benches/resampling.py` lays them out. `gdalwarp` was timed apart, once or twice. None of it ran on a quiet machine.
+
+| Input | Resampled as it is read | Its copy by GDAL | Ratio | `gdalwarp` | Labels that agree |
+|---|---|---|---|---|---|
+| Watershed, 5 classes | 2.51, 2.53, 2.34 | 2.09, 2.07, 2.04 | 1.2 | 6.5 | 99.93% |
+| Watershed, 180 classes | 7.25, 6.54, 6.74 | 5.21, 5.27, 5.15 | 1.3 | 318 | 99.64% |
+| The 252 COGs | 6.19, 5.86, 5.85 | 3.27, 3.00, 3.20 | **1.9** | 17 | 99.82% |
+
+**The COGs miss the goal of 1.5.** They overlap by a quarter each way, so they hold 1.8 times the pixels to hash and decode, and joining them costs more than resampling does. The agreements are those of builds before the last changes, which moved positions by a 65,536th of a pixel.
+
+| Step, on the watershed of 5 classes with two threads | Seconds, against 1.7 to 2.0 for the copy |
+|---|---|
+| A list of taps for each pixel | 2.9 to 3.1 |
+| Squares with four neighbours everywhere are mixed in vectors | 3.0 to 3.2 |
+| And a row is a straight line with two bends, in products of 64 bits | 2.2 |
+
+We had guessed that mixing was dear, and by itself that step gained nothing. The time was in eight products of 128 bits for each pixel, which the compiler had tried to put into vectors.
 
 ## What is left
 

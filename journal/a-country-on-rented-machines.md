@@ -8,3 +8,34 @@
 3. What do a programme's own layouts cost, calm and with faults, against the goal of 3 cents?
 
 Eight machines of 8 cores are the fewest that have three core nodes and more workers than those. Four more serve the store, and are not billed.
+
+## The first runs
+
+`benches/many_machines.py` with the program of 0fad4b06, the watershed of the fresh seed 31877 with 180 classes and its guide, and a Zarr as the map. The machines are virtual, with EPYC processors that have AVX2 and no AVX-512. Their traffic goes through tunnels, whose cost counts as the kernel's, and their speeds differ. Each figure is one run.
+
+| Layout | Gigapixels | Seconds | Cores | Reads | Writes | **Cents a gigapixel** | Bytes over stored |
+|---|---|---|---|---|---|---|---|
+| Shards | 2.6 | 67 | 1.04 | 0.18 | 1.43 | 2.65 | 1.61 |
+| Shards | 5.8 | 100 | 0.69 | 0.11 | 0.46 | 1.26 | 1.37 |
+| Shards | 16.1 | 220 | 0.54 | 0.15 | 0.33 | **1.03** | 1.36 |
+| COGs off the grid | 1.5 | 65 | 1.79 | 0.28 | 0.97 | 3.05 | 1.43 |
+| A stack of 180 COGs | 0.65 | 74 | 4.53 | 8.01 | 3.17 | 15.7 | 2.17 |
+| Strips | 0.09 | Stopped after 140 | | | | Over 67 | 7.7 |
+
+The first row's writes include what the job before it was still archiving. The shards cost about 35 s and 3,000 writes for each job, and 0.8 cents for each further gigapixel.
+
+**We had expected reads to be the second item, and it was the cluster's own writes.** One write costs as much as 0.8 seconds of a core, and no local benchmark had priced them. These are the requests of the job of 5.8 gigapixels, with the 25 s after it:
+
+| Requests | What |
+|---|---|
+| 2,851 writes | Packs of logs, about five a second on each node |
+| 1,936 writes | One result for each shard, after the job had ended |
+| 960 writes | Drafts and the index |
+| 914 writes | The map's chunks, and a leaf of the proof for each |
+| 7,940 reads | Round 1, half of them under 3 MB |
+| 4,900 reads | Later rounds, for only 3 GB in all |
+| 1,958 reads | The map's log, four times for each piece |
+
+- The largest job spent 7.5 s on its submission, 146 s on round 1, 38 s on rounds 2 to 8 and 28 s on publishing. The solvers had 57% of the rented time, which is 490 ns a pixel. The kernel had 9%, and 27% were idle.
+- Publishing was idle for 4 s before its first piece and for 12 s after its last, in chains of single requests.
+- **Each node read all of the strips' width.** That filled the network of the store's machines, so that saving timed out too.

@@ -39,3 +39,7 @@ The first row's writes include what the job before it was still archiving. The s
 - The largest job spent 7.5 s on its submission, 146 s on round 1, 38 s on rounds 2 to 8 and 28 s on publishing. The solvers had 57% of the rented time, which is 490 ns a pixel. The kernel had 9%, and 27% were idle.
 - Publishing was idle for 4 s before its first piece and for 12 s after its last, in chains of single requests.
 - **Each node read all of the strips' width.** That filled the network of the store's machines, so that saving timed out too.
+
+## After the first mending
+
+Packs now gather, a job has fewer shards, loans count their requests, and painters share their reads of the log. How much of the bill is left depends on the same network and the same idle cores, so the same twelve machines must say it. They also answer a question that the first runs left: what does the loss of three machines, with the leader, add to the bill and to other users' waits?

@@ -42,7 +42,7 @@ mod tests {
     fn only_the_options_of_a_job_are_respelled() {
         assert_eq!(with_keywords("say --scores logits, or --max-rounds"), "say scores=\"logits\", or max_rounds=");
         assert_eq!(with_keywords("give --bands 3-5,7, or no --bands"), "give bands=\"3-5,7\", or no bands=");
-        for kept in ["run `seamline jobs --cluster DIR`", "use rio warp --like", "/data/a--tile is missing"] {
+        for kept in ["run `seamline jobs --cluster DIR`", "use rio warp --dst-crs", "/data/a--tile is missing"] {
             assert_eq!(with_keywords(kept), kept);
         }
     }

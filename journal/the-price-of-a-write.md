@@ -6,7 +6,7 @@ A job of 5.8 gigapixels there made 2,851 packs, 1,936 results, 583 drafts and 37
 
 | What | Before | Now |
 |---|---|---|
-| Packs | One every 16 ms, if anything was sealed | One when the node has sealed all of a round, after 32 s of its threads' time, after 8 s, or at 32 MB. A young job waits an eighth of its age at most |
+| Packs | One every 16 ms, if anything was sealed | One when the node has sealed all of a round, after 32 s of its threads' time, after 8 s, or at 32 MB. A young job waits a sixth of its age at most |
 | Pages | One after another, for as long as lines came | One when a round is complete, or after 2 s |
 | Shards, and so results | So small that the worst data fit in 256 MB, which is 19 tiles | A minute of work each, but at least 512, and 32 for each node |
 

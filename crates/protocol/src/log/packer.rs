@@ -29,7 +29,7 @@ const WORK_PER_PACK: Duration = Duration::from_secs(32);
 /// A smaller node counts as having so many threads. A starved runner keeps its round open, and must not hold the others' entries for long.
 const THREADS_MIN: u32 = 4;
 /// A young job loses no more than one part in so many of its age.
-const AGE_PART: u32 = 8;
+const AGE_PART: u32 = 6;
 
 #[derive(Default)]
 struct Queue {

@@ -130,7 +130,8 @@ impl World {
         else {
             return false;
         };
-        let identities = cluster.hosts.iter().map(|host| &host.disk.identity);
+        // Nobody can see what a fault has put on the disk of a machine that is gone for good.
+        let identities = cluster.hosts.iter().filter(|host| !host.retired).map(|host| &host.disk.identity);
         let newest = identities.flatten().max_by_key(|identity| identity.recoveries);
         let belongs = |host: usize| [None, newest].contains(&cluster.hosts[host].disk.identity.as_ref());
         let (survivors, absent): (Vec<usize>, Vec<usize>) =

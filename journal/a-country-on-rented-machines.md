@@ -43,3 +43,27 @@ The first row's writes include what the job before it was still archiving. The s
 ## After the first mending
 
 Packs now gather, a job has fewer shards, loans count their requests, and painters share their reads of the log. How much of the bill is left depends on the same network and the same idle cores, so the same twelve machines must say it. They also answer a question that the first runs left: what does the loss of three machines, with the leader, add to the bill and to other users' waits?
+
+The second fleet's processors had AVX-512, and its host took 6 to 9% of the cores away. So the earlier program ran there again. Each row is one run of the same seed.
+
+| Program | Job | Seconds | Cores | Reads | Writes | **Cents a gigapixel** | Bytes over stored |
+|---|---|---|---|---|---|---|---|
+| 0fad4b06 | Shards, 16.1 gigapixels | 189 | 0.47 | 0.15 | 0.30 | 0.92 | 1.39 |
+| 42e485bf | The same | 197 | 0.49 | 0.07 | 0.08 | **0.65** | 1.29 |
+| 42e485bf | The same, with faults and 30 users | 235 | 0.58 | 0.17 | 0.46 | 1.22 | 1.76 |
+| 42e485bf | A stack, 0.65 gigapixels | 65 | 4.03 | 3.08 | 1.95 | 9.1 | 2.06 |
+
+The second row's submission waited about 37 s for the rig's bucket. Without that it took 160 s and **0.55 cents**. No row has the results that are written after the map, which were 512 objects, or 0.02 cents. The goals of 0.4, 0.5 and 3 cents are all missed.
+
+- **The gain is in the requests.** Writes fell from 9,700 to 2,600, and 1,800 of those are now the map's. Reads fell from 3,630 to 1,870 a gigapixel. Rounds 2 to 8 took 18 s in place of 31, and publishing 19 in place of 29. These changes were not run apart.
+- **Round 1 hardly gained:** 116 s against 120. Its cores were 28% idle, and we have not found out what they wait for. The kernel has another 13%.
+- **The faults.** After 43 s, the leader's machine and two workers' lost their power and their disks, and came back empty at once. The digest was the calm run's. That row's bill also holds the users' 2 gigapixels, so it does not say what the faults alone cost.
+- **A small job is dear.** The users' 30 jobs and the faults together made 12,000 writes, which is about 400 for a job of 64 megapixels. Only long jobs' packs gather.
+- The users waited 6 to 39 s. Three of the 30 waited over half a minute, where the goal allows one.
+- Even without its wait, the calm run is too near 0.6 cents, with too much idling, for a run on 1,000 cores to tell more than this one.
+
+## What is left, by its share of the bill
+1. The solver, at about 300 ns a pixel, and the idle cores of round 1.
+2. Reads: the guide takes as many as the scores.
+3. Publishing: 110 writes a gigapixel, and 15 s of single requests.
+4. The writes of short jobs, and dealing by rows for strips and stacks.

@@ -88,3 +88,8 @@ The helper now remembers what came before. The 2 s and the assertions are unchan
 
 `test_a_job_that_waits_for_disk_is_logged_once` failed once in CI, with an upload that was refused. Admission had become tighter, so its large job now fitted. It was queued only for the half second after a small job's end, and the test passed because the reason then changed to none. If the job started before the next upload, it had claimed the disk.
 The test now fills the disk according to the job's own estimate, and also asserts that the job still waits.
+
+## Two that other changes uncovered
+
+- **A dry run admitted a job that was then refused.** After a refusal for memory, the dry run tried a sample of the tiles and the submission did not. That showed once a sample could lower a job's memory. One function now decides for both, and `test_a_huge_job_lets_small_ones_in_and_gives_way_to_the_nightly_run` is unchanged.
+- **Seed 8000000204 could not be recovered, and the simulated operator was wrong.** A fault had put an old disk into a scrapped machine. Only that disk had the newest identity, so the operator found no survivor that belonged to it. The real command hears only machines that answer. The operator now passes over scrapped ones, and the seed goes on to every later check.

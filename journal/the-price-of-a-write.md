@@ -13,6 +13,8 @@ A job of 5.8 gigapixels there made 2,851 packs, 1,936 results, 583 drafts and 37
 No write that a round's end waits for is delayed. A dead node loses up to 32 s of work more, which is 4 s of a machine with eight threads.
 At first nothing but that bounded the wait. In a check of the promises, a job of low priority on one-thread nodes then waited 34 s for the store to take a round. I suspect a starved runner that kept the round open, but did not prove it.
 
+A young job at first waited an eighth of its age. Once the wait was capped and the drafts were as before, the simulated job of `a_long_job_makes_few_writes_to_its_store` made 312 writes, where 300 are allowed. A sixth brings it within that.
+
 **Lazy drafts were taken back.** With one loss in five hours, a draft pays only once its work times its wait is 14,000 square seconds. I tried 1,200, and the old 4 s for two minutes after any loss. But then the first loss costs all the work that waits, and `work_that_waits_for_its_neighbours_is_not_done_again` failed. Fewer shards make fewer drafts anyway.
 
 The larger shards have an allowance, as those of a huge job do. So a shard whose states exceed 64 MB does not log them, and its replay grows with its rounds. That now applies from about 10,000 tiles on, if the job has a store.

@@ -31,7 +31,7 @@ That would have put those five between 0.55 and 1.9. But it was fitted on them, 
 ## Waiting is no work
 
 Once tiles were fetched by [a planner](one-planner-for-reading.md), the sample's input was no longer fetched ahead. Nobody had granted the sample a cache, so the planner had no room. Each wait counted as work: 648 megapixels of COGs were given 3.0 core-hours and took 0.05, and the dry run itself took 46 s.
-The sample now has up to 256 MiB, and is timed by its thread's processor clock, which an overloaded machine hardly moves either.
+The sample now has up to 256 MiB. **Timing it by its thread's processor clock was taken back.** On a cluster a child process solves the tiles, so a job of 9 s was said to take 0.03 s, and a huge one passed for brief and held small ones up. The wall clock counts waiting again, so an estimate from a slow store or a busy machine can be too high. The child should time its own work. The figures here were taken with the processor clock, in one process.
 
 The requests are not sampled, since a run of four tiles says nothing of the planner's runs. They follow from the objects in a block, the blocks in an object, and the root of the blocks that can wait (`raster::read::fetching`).
 

@@ -1,10 +1,9 @@
 //! Solving a few tiles of a job, to learn how much disk and time its own data will take.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::Instant;
 
 use bytes::Bytes;
-use rustix::time::{ClockId, clock_gettime};
 use seamline_model::{Effort, InputError, Needs, Program, Record, Step, TileId, Turn, inbox};
 use seamline_protocol::{Outline, Sample};
 
@@ -101,9 +100,9 @@ fn take(program: &dyn Program) -> Result<Sample, InputError> {
 
 /// What a tile takes, and whether it has data.
 fn solve(program: &dyn Program, tile: TileId) -> Result<(Sample, bool), InputError> {
-    let began = processor_time();
+    let began = Instant::now();
     let Step { record, state, .. } = open(program, tile)?;
-    let opening = processor_time() - began;
+    let opening = began.elapsed();
 
     let mut records = BTreeMap::new();
     for neighbour in program.neighbours(tile) {
@@ -111,7 +110,7 @@ fn solve(program: &dyn Program, tile: TileId) -> Result<(Sample, bool), InputErr
     }
     let inbox = inbox(program, tile, |neighbour| &records[&neighbour]);
 
-    let began = processor_time();
+    let began = Instant::now();
     let partial_sums = program.partial_sums(tile, &record, &inbox);
     let turn = Turn {
         tile,
@@ -124,18 +123,13 @@ fn solve(program: &dyn Program, tile: TileId) -> Result<(Sample, bool), InputErr
     };
     let has_data = matches!(program.effort(turn), Effort::Unknown | Effort::Awake { reads: true, .. });
     let solved = program.advance(turn)?.unwrap_or_default();
-    let tile_micros = (opening + processor_time() - began).as_micros() as u64;
+    let tile_micros = (opening + began.elapsed()).as_micros() as u64;
 
     let later_rounds = if solved.state.is_empty() { 0 } else { HARD_ROUNDS };
     // The result is written before the log is dropped.
     let result = solved.record.output.len() as u64;
     let log_bytes = logged_bytes(&record) + (1 + later_rounds) * logged_bytes(&solved.record) + result;
     Ok((Sample { state_bytes: 2 * solved.state.len() as u64, log_bytes, tile_micros }, has_data))
-}
-
-/// That of this thread. A job fetches its input while it solves other tiles, so its time has no waiting in it.
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn open(program: &dyn Program, tile: TileId) -> Result<Step, InputError> {

@@ -60,6 +60,7 @@ MODEL is one of:
   NAME.tif, .vrt, .zarr  A raster, at a path, https://, s3://, gs:// or az://. Its
                          bands are classes, with --scores, or features, with --weights
   'DIR/*.tif', LIST.txt  The same, as a mosaic of these GeoTIFFs
+  ITEMS.json             The same, from STAC items (with --asset) or a tile index
   a folder               A grid: scores.npy, right.npy, down.npy and perhaps
                          penalty.npy; or features.npy, with --weights
   a folder of chunks     A region graph: graph.json and its chunks
@@ -178,7 +179,7 @@ pub struct Learn {
 /// Fits the help on how to read a model to `learn`, which has a use for only some of those flags.
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
-        "weights" => flag.help("Start from these weights, if they were learned from the same data and settings"),
+        "weights" => flag.help("Build on these weights, and train only where the annotations have changed"),
         "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
         "scores" => flag.help("The features are a network's logits or probabilities, one band for each class, and the guide is its image. The weights then correct the network, but only on ground like the annotated"),
         "annotations" => flag.hide(false),

@@ -8,7 +8,7 @@
     many_machines.py users  DATA LOGS --core A,B,C --stores S,T --seconds T    30 users, who each label 64 megapixels within T
     many_machines.py report FOLDER                            once all machines' LOGS are somewhere under it
 
-The first three run until they are killed. The machines of the store share its rates evenly, count its requests, and are not
+The first three run until they are killed. The machines of the store share its rates by demand, count its requests, and are not
 part of the bill. Layouts other than the default need tests/requirements.txt there. `nodes` notes once a second who has used the
 cores. The first node of each of the `--core` machines is a core node, and all others are workers. Every machine needs the same
 `--credentials`, and the core machines need etcd. The keys of the store are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
@@ -21,19 +21,22 @@ import json
 import math
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
 
 from cluster_job import PROGRAM
+from rented_time import CENTS_A_REQUEST, by_name, report
 
 TOOLS = Path(__file__).resolve().parent.parent / "tools"
 sys.path.insert(0, str(TOOLS))
@@ -41,13 +44,11 @@ sys.path.insert(0, str(TOOLS))
 import watershed  # noqa: E402
 
 FIRST_PORT, SURVEY_PORT, MINIO_PORT, PORTS_PER_NODE = 7400, 9000, 9001, 3
-READS_A_SECOND, WRITES_A_SECOND = 5500, 3500
-CENTS_A_CORE_HOUR = 2.25
-CENTS_A_REQUEST = {"reads": 0.04e-3, "writes": 0.5e-3, "listings": 0.5e-3}
+RATES = {"reads": 5500, "writes": 3500}
+MINIO_MACHINES_MAX = 8
 USERS, USER_SIDE, CHUNK_SIDE = 30, 8192, 512
 ABSENCE_SECONDS = 180
 TICKS = os.sysconf("SC_CLK_TCK")
-SHARES = ("solvers", "nodes", "kernel", "stolen", "other", "idle")
 
 Threads = dict[str, tuple[str, float, float]]
 """By id, the name of each thread that was ever seen, and its seconds outside the kernel and inside."""
@@ -59,13 +60,15 @@ def get(path: str) -> Any:
 
 
 def store(a: argparse.Namespace) -> None:
+    if a.host not in (hosts := a.stores[:MINIO_MACHINES_MAX]):
+        return
     key, secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
     settings = {"MINIO_ROOT_USER": key, "MINIO_ROOT_PASSWORD": secret, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
     disks = [str(a.data / "minio")]
     if len(a.stores) > 1:
         # An object then lies on two machines and has no spare copy, which gives the most room and requests.
         settings |= {"MINIO_ERASURE_SET_DRIVE_COUNT": "2", "MINIO_STORAGE_CLASS_STANDARD": "EC:0"}
-        disks = [f"http://{host}:{MINIO_PORT}{disks[0]}" for host in a.stores]
+        disks = [f"http://{host}:{MINIO_PORT}{disks[0]}" for host in hosts]
     command = ["minio", "server", *disks, "--address", f":{MINIO_PORT}", "--certs-dir", a.data / "none"]
     with subprocess.Popen(command, env=os.environ | settings | {"MINIO_CI_CD": "on"}):
         signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{key}:{secret}"]
@@ -75,20 +78,53 @@ def store(a: argparse.Namespace) -> None:
             subprocess.run(["curl", "-fsS", "-X", "PUT", *signing, *patience, f"http://127.0.0.1:{MINIO_PORT}/maps"])
 
 
+def share_rates(a: argparse.Namespace) -> None:
+    """Once a second, gives each machine of the store the share of the rates that it was last asked for."""
+
+    def asked(host: str) -> Counter[str]:
+        with urllib.request.urlopen(f"http://{host}:{SURVEY_PORT}/stats", timeout=2) as answer:
+            counts = json.load(answer)
+        return Counter(reads=counts["reads"] + counts["listings"], writes=counts["writes"])
+
+    def allow(host: str, rates: dict[str, int]) -> None:
+        urllib.request.urlopen(f"http://{host}:{SURVEY_PORT}/rates?{urlencode(rates)}", b"", timeout=2).close()
+
+    before = [Counter[str]() for _ in a.stores]
+    with ThreadPoolExecutor(len(a.stores)) as pool:
+        while True:
+            time.sleep(1)
+            with contextlib.suppress(OSError):
+                now = list(pool.map(asked, a.stores))
+                shares: list[dict[str, int]] = [{} for _ in a.stores]
+                for kind, rate in RATES.items():
+                    # A machine that was not asked keeps a little, so that it can begin.
+                    least = rate / len(a.stores) / 4
+                    demands = [max(least, new[kind] - old[kind]) for new, old in zip(now, before, strict=True)]
+                    for share, demand in zip(shares, demands, strict=True):
+                        share[kind] = round(rate * demand / sum(demands))
+                before = now
+                list(pool.map(allow, a.stores, shares))
+
+
 def survey(a: argparse.Namespace) -> None:
-    """Serves this machine's share, and notes its counts once a second."""
+    """Serves this machine's share, and notes its counts and its load once a second."""
+    bucket = a.stores[a.stores.index(a.host) % len(a.stores[:MINIO_MACHINES_MAX])]
     command = [sys.executable, TOOLS / "store.py", a.sheets, f"--size={a.size}", f"--layout={a.layout}"]
-    command += ["--host=0.0.0.0", f"--port={SURVEY_PORT}", f"--forward=http://127.0.0.1:{MINIO_PORT}"]
-    command += [f"--rate={READS_A_SECOND // len(a.stores)}", f"--write-rate={WRITES_A_SECOND // len(a.stores)}"]
+    command += ["--host=0.0.0.0", f"--port={SURVEY_PORT}", f"--forward=http://{bucket}:{MINIO_PORT}"]
+    command += [f"--rate={RATES['reads'] // len(a.stores)}", f"--write-rate={RATES['writes'] // len(a.stores)}"]
     command += [f"--processes={os.cpu_count()}", f"--log={a.data / 'requests.log'}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as server:
         assert server.stdout and server.stdout.readline(), "the survey is not served"
+        if a.host == a.stores[-1]:
+            threading.Thread(target=share_rates, args=(a,), daemon=True).start()
         with (a.logs / f"requests-{int(time.time())}.jsonl").open("w") as log:
             while server.poll() is None:
                 with contextlib.suppress(OSError):
                     counts = get("stats")
                     now = {key: counts[key] for key in (*CENTS_A_REQUEST, "refusals", "bytes_served", "bytes_written")}
-                    print(json.dumps(now | {"at": time.time()}), file=log, flush=True)
+                    for kind, steps in counts["durations"].items():
+                        now |= {f"{kind} {step}": count for step, count in enumerate(steps) if count}
+                    print(json.dumps(now | sample([], {})), file=log, flush=True)
                 time.sleep(1)
 
 
@@ -108,19 +144,21 @@ def note_threads(pid: int | str, role: str, threads: Threads) -> None:
             threads[path.parent.name] = f"{role} {name.rstrip('0123456789-')}", user, system
 
 
-def by_name(threads: Iterable[tuple[str, float, float]]) -> list[tuple[str, float, float]]:
-    """The busiest come first."""
-    outside, inside = Counter[str](), Counter[str]()
-    for name, user, system in threads:
-        outside[name] += user
-        inside[name] += system
-    return [(name, outside[name], inside[name]) for name, _ in (outside + inside).most_common()]
+def thread_seconds(port: int, credentials: Path) -> dict[str, float]:
+    """What a node says that its solving threads have done, or nothing if it does not answer."""
+    token = (credentials / "operator.token").read_text().strip()
+    request = urllib.request.Request(f"http://127.0.0.1:{port}/metrics", headers={"Authorization": f"Bearer {token}"})
+    with contextlib.suppress(OSError), urllib.request.urlopen(request, timeout=0.5) as answer:
+        found = re.findall(r'^seamline_\w*seconds_total\{\w+="(\w+)"\} (\S+)$', answer.read().decode(), re.MULTILINE)
+        return {f"threads {state}": float(seconds) for state, seconds in found}
+    return {}
 
 
 def sample(nodes: list[int], threads: Threads) -> dict[str, float]:
     """Totals since the start, but for the memory."""
     user, nice, system, idle, waiting, *others, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    spent = Counter[str](idle=(idle + waiting) / TICKS, kernel=(system + sum(others)) / TICKS, stolen=stolen / TICKS)
+    spent = Counter[str](idle=idle / TICKS, disk=waiting / TICKS, stolen=stolen / TICKS)
+    spent.update(kernel=(system + sum(others)) / TICKS)
     for node in nodes:
         own, ended = user_seconds(node)
         spent.update(nodes=own, solvers=ended)
@@ -135,7 +173,10 @@ def sample(nodes: list[int], threads: Threads) -> dict[str, float]:
     total, _, available = (int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()[:3])
     counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     spent.update(page_faults=int(counts["pgfault"]), written=1024 * int(counts["pgpgout"]))
-    return {**spent, "at": time.time(), "memory": 1024 * (total - available)}
+    links = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    busiest = max(links, key=lambda link: (link[0] != "lo", int(link[1]) + int(link[9])))
+    spent.update(received=int(busiest[1]), sent=int(busiest[9]))
+    return {**spent, "at": time.time(), "cores": os.cpu_count() or 1, "memory": 1024 * (total - available)}
 
 
 class Node:
@@ -175,11 +216,15 @@ def nodes(a: argparse.Namespace) -> None:
         more += ["--worker"] * (number > 0 or a.host not in a.core)
         own.append(Node([*flags, *more], a.data / str(number), a.logs / f"node-{number}.log"))
     threads: Threads = {}
+    told: list[dict[str, float]] = [{} for _ in own]
     with (a.logs / f"seconds-{int(time.time())}.jsonl").open("w") as seconds:
         while True:
             for node in own:
                 node.pass_a_second(a.lifetime)
             now = sample([node.process.pid for node in own], threads)
+            for number, last in enumerate(told):
+                last |= thread_seconds(FIRST_PORT + PORTS_PER_NODE * number, a.credentials)
+                now |= {state: now.get(state, 0) + seconds for state, seconds in last.items()}
             (a.logs / "threads.json").write_text(json.dumps(by_name(threads.values())) + "\n")
             print(json.dumps({key: round(it, 2) for key, it in now.items()}), file=seconds, flush=True)
             time.sleep(1)
@@ -241,51 +286,6 @@ def users(a: argparse.Namespace) -> None:
     (a.logs / f"users-{int(began)}.json").write_text(json.dumps(visits))
     print("The users waited, in seconds:", *sorted(round(it["seconds"]) for it in visits))
     print("Failures:", [it["error"] for it in visits if it["error"] is not None])
-
-
-def lines(path: Path) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
-
-
-def between(machines: list[list[dict[str, Any]]], start: float, end: float) -> Counter[str]:
-    """What all machines have spent in a time. Each sample's increase is spread evenly over its second."""
-    spent = Counter[str]()
-    for samples in machines:
-        for before, after in zip(samples, samples[1:], strict=False):
-            share = (min(after["at"], end) - max(before["at"], start)) / (after["at"] - before["at"])
-            if share > 0:
-                spent.update({key: share * (after[key] - before[key]) for key in after.keys() & before.keys()})
-    return spent
-
-
-def report(folder: Path) -> None:
-    machines, stores = ([lines(path) for path in folder.rglob(f"{kind}-*.jsonl")] for kind in ("seconds", "requests"))
-    for began, *events in map(lines, sorted(folder.rglob("job-*.jsonl"))):
-        ends = [it for it in events if it["event"] in ("submitted", "round", "published")]
-        columns = ["Until", "Seconds", "Gap", *SHARES, *CENTS_A_REQUEST]
-        print(f"\n{began['arguments'][0]}\n\n| " + " | ".join(columns) + " |\n" + "|---" * len(columns) + "|")
-        for event, since in [*zip(ends, [began, *ends], strict=False), (events[-1] | {"event": "All"}, began)]:
-            spent, asked = (between(them, since["at"], event["at"]) for them in (machines, stores))
-            rented = sum(spent[share] for share in SHARES)
-            cells = [f"{event['event']} {event.get('round', '')}", f"{event['at'] - since['at']:.1f}"]
-            cells += [f"{event['gap']:.3%}" if event.get("gap") is not None else ""]
-            cells += [f"{spent[share] / max(rented, 1e-9):.0%}" for share in SHARES]
-            print("| " + " | ".join([*cells, *(f"{asked[kind]:.0f}" for kind in CENTS_A_REQUEST)]) + " |")
-        gigapixels, seconds = began["pixels_with_data"] / 1e9, events[-1]["at"] - began["at"]
-        cents = {"cores": rented / 3600 * CENTS_A_CORE_HOUR}
-        cents |= {kind: asked[kind] * price for kind, price in CENTS_A_REQUEST.items()}
-        parts = ", ".join(f"{kind} {it / gigapixels:.3f}" for kind, it in cents.items())
-        print(
-            f"\n{gigapixels:.2f} gigapixels in {seconds:.0f} s: {sum(cents.values()) / gigapixels:.3f} cents each ({parts})."
-        )
-        times = asked["bytes_served"] / began["stored_bytes"]
-        print(f"The input was read {times:.2f} times, and {asked['refusals']:.0f} requests were refused.")
-        print(f"The store got {asked['bytes_written'] / 1e9:.2f} GB, and the disks {spent['written'] / 1e9:.1f}.")
-        print(f"The machines had {spent['page_faults']:.0f} page faults.")
-    print(f"The most memory on a machine: {max(it['memory'] for each in machines for it in each) / 2**30:.1f} GiB.")
-    threads = (thread for path in folder.rglob("threads.json") for line in lines(path) for thread in line)
-    for name, user, system in by_name(threads)[:12]:
-        print(f"{name}: {user:.0f} s, and {system:.0f} s in the kernel")
 
 
 def main() -> None:

@@ -45,7 +45,7 @@ import watershed  # noqa: E402
 
 FIRST_PORT, SURVEY_PORT, MINIO_PORT, PORTS_PER_NODE = 7400, 9000, 9001, 3
 RATES = {"reads": 5500, "writes": 3500}
-MINIO_MACHINES_MAX = 8
+MINIO_MACHINES_MAX = 40
 USERS, USER_SIDE, CHUNK_SIDE = 30, 8192, 512
 ABSENCE_SECONDS = 180
 TICKS = os.sysconf("SC_CLK_TCK")
@@ -97,11 +97,11 @@ def share_rates(a: argparse.Namespace) -> None:
                 now = list(pool.map(asked, a.stores))
                 shares: list[dict[str, int]] = [{} for _ in a.stores]
                 for kind, rate in RATES.items():
-                    # A machine that was not asked keeps a little, so that it can begin.
-                    least = rate / len(a.stores) / 4
-                    demands = [max(least, new[kind] - old[kind]) for new, old in zip(now, before, strict=True)]
+                    demands = [max(1, new[kind] - old[kind]) for new, old in zip(now, before, strict=True)]
+                    # Few machines have a burst in the same second, so each may take a good part of what is to spare.
+                    spare = max(0, rate - sum(demands)) / min(4, len(a.stores))
                     for share, demand in zip(shares, demands, strict=True):
-                        share[kind] = round(rate * demand / sum(demands))
+                        share[kind] = math.ceil(demand * min(1, rate / sum(demands)) + spare)
                 before = now
                 list(pool.map(allow, a.stores, shares))
 

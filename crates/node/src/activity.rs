@@ -47,6 +47,9 @@ pub(crate) struct ResourcesView {
     up_seconds: f64,
     cpu_seconds: f64,
     resident_bytes: Option<u64>,
+    /// What its solving threads have done so far, as in the metric `seamline_thread_seconds_total`.
+    #[serde(default)]
+    thread_seconds: BTreeMap<String, f64>,
 }
 
 /// How far a job's tiles have come in the first round that is not saved.
@@ -124,6 +127,7 @@ impl Observer {
             up_seconds: self.started.elapsed().as_secs_f64(),
             cpu_seconds: (machine::cpu_time() + crate::quarantine::children_cpu_time()).as_secs_f64(),
             resident_bytes: crate::node_memory_bytes(),
+            thread_seconds: self.driver.thread_times.seconds().map(|(part, seconds)| (part.into(), seconds)).collect(),
         };
         Activity { resources, jobs: self.driver.look(|node| node.tile_progress()).await.unwrap_or_default() }
     }

@@ -15,6 +15,7 @@
 //! | `unlogged` | Whose the maps of releases without logs are |
 //! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
 //! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
+//! | `thread_times` | What the solving threads have done with their time, for the metrics |
 //! | `quota` | How much of a node they may take |
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
@@ -53,6 +54,7 @@ mod service;
 mod storage;
 mod store;
 mod submission;
+mod thread_times;
 mod tiles;
 pub mod trust;
 mod unlogged;

@@ -67,6 +67,22 @@ pub(crate) fn cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
+/// The time for which this thread has had a processor.
+pub(crate) fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// The time for which this thread has waited for a processor, if the kernel counts that.
+pub(crate) fn thread_ready_time() -> Duration {
+    thread_local!(static STATISTICS: Option<std::fs::File> = std::fs::File::open("/proc/thread-self/schedstat").ok());
+    let mut text = [0; 64];
+    let nanos = STATISTICS.with(|file| {
+        let length = std::os::unix::fs::FileExt::read_at(file.as_ref()?, &mut text, 0).ok()?;
+        str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+    });
+    Duration::from_nanos(nanos.unwrap_or(0))
+}
+
 /// The bytes that an ordinary user can still write on the file system that holds `path`.
 pub(crate) fn free_disk_bytes(path: &Path) -> std::io::Result<u64> {
     let space = rustix::fs::statvfs(path)?;

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use super::Hosted;
 use super::caller::Looking;
 use crate::api::{JobView, NodeView, State as JobState, UsageView};
+use crate::thread_times::ThreadTimes;
 
 /// A leader that has lost etcd still tells what it can.
 const STORE_WAIT: Duration = Duration::from_secs(3);
@@ -29,6 +30,7 @@ type Labels = Vec<(&'static str, String)>;
 pub(super) async fn scrape(State(host): Hosted, Looking(service): Looking) -> impl IntoResponse {
     let (node, mut registry) = (host.describe().await, Registry::with_prefix("seamline"));
     add_node(&mut registry, &node);
+    add_thread_times(&mut registry, &service.driver.thread_times);
     if node.leader
         && let Ok((Ok(jobs), Ok(usage))) =
             timeout(STORE_WAIT, async { tokio::join!(service.jobs(JobFigures::from), service.usage()) }).await
@@ -65,6 +67,17 @@ fn add_node(registry: &mut Registry, node: &NodeView) {
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+}
+
+fn add_thread_times(registry: &mut Registry, times: &ThreadTimes) {
+    let family = Family::<Labels, Counter<f64, std::sync::atomic::AtomicU64>>::default();
+    for (state, seconds) in times.seconds() {
+        family.get_or_create(&vec![("state", state.into())]).inc_by(seconds);
+    }
+    let help = "What the solving threads have done: computing on tiles, or chores such as sealing a round. Or what they \
+                have waited for: a processor, input, the handover of a task, the disk, the limits on memory or cores, \
+                logs that are saved or loaded, borders, or the end of a round. Or they have had no work";
+    registry.register("thread_seconds", help, family);
 }
 
 /// All that is shown of a job.

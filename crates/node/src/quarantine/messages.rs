@@ -99,7 +99,7 @@ pub(super) enum PieceStep {
 pub(super) enum Answer {
     Checked(Result<Box<crate::submission::Checked>, Json<Error>>, seamline_job::Authors),
     Opened(Box<Likeness>, Needs),
-    Advanced(Option<Step>, seamline_protocol::Consumption),
+    Advanced(Option<Step>, seamline_protocol::Consumption, Box<crate::thread_times::TurnTimes>),
     AdvancedSome(Vec<Option<Step>>),
     ReadingBytes(u64),
     Confidence(Vec<f32>),

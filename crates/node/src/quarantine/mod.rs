@@ -27,6 +27,7 @@ mod subject;
 use std::panic::resume_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use bytes::Bytes;
 use seamline_job::{Authors, Conditionals, Confidence, Measure, Spec};
@@ -212,8 +213,10 @@ impl seamline_model::Wrapper for Isolated {
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let upcoming = std::mem::take(&mut *self.upcoming.lock().unwrap());
         let cache_bytes = self.cache_bytes.load(Ordering::Relaxed);
+        let began = Instant::now();
         match self.subject.call(|| Request::Advance { turn: turn.into(), upcoming: upcoming.clone(), cache_bytes }) {
-            Ok(Answer::Advanced(step, consumption)) => {
+            Ok(Answer::Advanced(step, consumption, times)) => {
+                times.note(began.elapsed());
                 self.subject.note_consumption(consumption);
                 Ok(step)
             }

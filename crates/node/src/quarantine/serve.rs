@@ -23,6 +23,7 @@ use crate::machine::{self, Activity};
 use crate::pool::Pool;
 use crate::storage::{self, Fault};
 use crate::submission::{outline, submission, survey_files};
+use crate::thread_times::TurnTimes;
 
 /// How often the threads that serve calls are looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -139,11 +140,12 @@ impl Input {
                 for (tile, round) in upcoming {
                     program.expect(tile, round);
                 }
-                let (began, step) = (thread_time(), program.advance(turn.as_turn())?);
+                let (step, times) = TurnTimes::of(|| program.advance(turn.as_turn()));
+                let step = step?;
                 let take = |count: &AtomicU64| count.swap(0, Ordering::Relaxed);
                 let requests = StoreRequests { reads: take(&self.meter.reads), writes: take(&self.meter.writes) };
-                let computing = thread_time().saturating_sub(began);
-                Answer::Advanced(step, Consumption { requests, refusals: take(&self.meter.refusals), computing })
+                let (refusals, computing) = (take(&self.meter.refusals), times.computing);
+                Answer::Advanced(step, Consumption { requests, refusals, computing }, times.into())
             }
             Request::AdvanceSome(turns) => {
                 let program = self.program()?;
@@ -205,11 +207,6 @@ impl Input {
     fn conditionals(&self) -> Result<Arc<Conditionals>, InputError> {
         opened(&self.conditionals, || Conditionals::open(&self.spec()?, self.parent.clone()).map(Arc::new))
     }
-}
-
-/// The time for which this thread has had a processor.
-fn thread_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// Only this process can tell whether it was others that held its memory for opening files.

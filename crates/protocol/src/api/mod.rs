@@ -3,6 +3,7 @@
 mod config;
 mod consumption;
 mod identity;
+mod idleness;
 mod import;
 mod lease;
 mod publication;
@@ -18,6 +19,7 @@ mod voids;
 pub use config::{Address, Bug, Config, Mode, Profile, Role};
 pub use consumption::{Consumption, StoreRequests};
 pub use identity::{ClusterIdentity, Epoch, Meeting};
+pub use idleness::Idleness;
 pub use import::{Extent, FormerCopy, ImportReply, ImportRequest, ImportStage, Offer, Receipt, Source};
 pub use lease::{Lease, LeaseReport, ReleaseCause};
 pub use publication::Publication;

@@ -8,10 +8,11 @@
 //! | `evicting`, `spilling` | When memory is short: dropping the tiles that the store has, and moving the rest to the disk |
 //! | `lending`, `helper`, `territory`, `takers` | Running tiles on whichever node is free, in compact batches |
 //! | `speed`, `timesheet` | What work takes here, and the times by which the leader moves shards |
-//! | `sums`, `progress`, `tally` | What the leader, the live page and the log are told |
+//! | `sums`, `progress`, `tally`, `idleness` | What the leader, the live page, the log and the metrics are told |
 
 mod evicting;
 mod helper;
+mod idleness;
 mod lending;
 mod progress;
 mod run;

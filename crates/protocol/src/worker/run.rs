@@ -171,6 +171,11 @@ impl Run {
         self.runners.len() as u64
     }
 
+    /// Whether some shard cannot go on until its log has been loaded.
+    pub fn awaits_logs(&self) -> bool {
+        self.loading > 0 || self.reloading_bytes > 0
+    }
+
     /// The first round that some shard has not sealed.
     pub fn oldest_round(&self) -> Option<Round> {
         self.rounds.first().map(|&(round, _)| round)

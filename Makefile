@@ -127,7 +127,7 @@ bench: all .venv/requirements.txt
 	[ -z "$$missed" ] || { echo "missed a bar or failed:$$missed"; exit 1; }
 
 # Namespaces and loop devices need root.
-promises: all .venv/requirements.txt
+promises: all wheel
 	@$(NEED) curl faults s3
 	$$([ "$$(id -u)" = 0 ] || echo sudo --preserve-env=SEAMLINE_BIN) "$(PYTHON)" -B tools/promise_check out/promises/$$(date +%Y%m%d-%H%M%S) --seconds $(FAULT_SECONDS)
 

@@ -11,7 +11,7 @@ import jobs
 from history import faults, maps, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, fleet, greed, more_faults, placing, privacy, reviewers, series, stopped, strict, surveys, tap, turnover, upgrade
+from promise_check import errands, fleet, greed, more_faults, outlining, patching, placing, privacy, reissuing, reviewers, series, stopped, strict, surveys, tap, turnover, upgrade
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## Announced breaks")[0]
@@ -292,6 +292,26 @@ def test_a_series_that_fails_breaks_a_rule_or_has_other_bits_is_a_breach():
 def test_a_large_map_that_is_missing_or_broken_is_a_breach():
     entry = {"op": "placed map", "state": "publishing", "allowed": [None], "map": None}
     catches(placing.a_placed_map_is_whole_and_the_latest, entry, {"state": "failed"}, {"map": "broken"}, {"allowed": [0]})
+
+
+def test_a_detached_series_that_fails_or_mixes_its_editions_is_a_breach():
+    old, new = (series.alone(jobs.binary(), seed, "series")[1] for seed in (1, 2))
+    promise, mixed = reissuing.a_detached_series_appears_in_one_commit, old | {"2023": new["2023"]}
+    entry = {"op": "reissued series", "state": "publishing", "allowed": [1, 2], "files": mixed}
+    forgeries = {"state": "done", "allowed": [2]}, {"state": "cancelled", "allowed": [1]}, {"state": "failed"}, {"files": {"2023": new["2023"]}}
+    catches(promise, entry, *forgeries)
+    catches(promise, {"op": "reissue", "code": 0, "last": None}, {"code": 2})
+
+
+def test_a_patched_map_that_is_mixed_or_broken_is_a_breach():
+    promise, entry = patching.a_patched_map_is_whole_and_the_latest, {"op": "patched map", "allowed": [[0, 0], [1, 1]], "map": [1, 1]}
+    catches(promise, entry, {"map": [0, 1]}, {"map": "broken"}, {"map": None})
+    catches(promise, {"op": "patch", "code": 0, "last": {"event": "failed"}}, {"code": 1})
+
+
+def test_polygons_that_fail_or_have_other_bytes_are_a_breach():
+    entry = {"op": "outlines", "seed": 1, "code": 0, "last": None, "files": outlining.alone(jobs.binary(), 1)}
+    catches(outlining.polygons_have_the_bytes_of_one_process, entry, {"code": 1}, {"files": {}})
 
 
 def test_an_update_that_is_lost_has_other_bits_or_fails_without_a_rival_is_a_breach():

@@ -18,10 +18,10 @@ class Program:
         self.path, self.wire, self.nodes, self.children = str(path), wire, nodes, set()
 
     @contextlib.contextmanager
-    def start(self, user, *words):
+    def start(self, user, *words, has_events=True):
         """Gives the process, and a function that waits for its exit code and the end of its complaints."""
         urls = ",".join(f"https://{node}" for node in random.sample(self.nodes, len(self.nodes)))
-        command, env = [self.path, *words, "--cluster", urls, "--json"], os.environ | {"SEAMLINE_TOKEN": self.wire.tokens[user]}
+        command, env = [self.path, *words, "--cluster", urls, *["--json"] * has_events], os.environ | {"SEAMLINE_TOKEN": self.wire.tokens[user]}
         with tempfile.TemporaryFile("w+") as errors, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, env=env) as child:
             self.children.add(child)
             yield child, lambda: (child.wait(), errors.seek(0) or errors.read()[-2000:])

@@ -35,6 +35,7 @@ def usual_runs(options):
             # Off by default, since it breaks the nodes on purpose. Turn it on to show that the check can fail: it then
             # found 124 breaches. See journal/the-promise-checks.md.
             flags += ["--patient"] * options.patient + ["--without-fsync"] * options.without_fsync
+            flags += [f"--other-build={options.other_build}"] * bool(options.other_build)
             flags += layout or [f"--upgrade-from={options.upgrade_from}"] * bool(options.upgrade_from)
             with open(options.folder / f"{name}.txt", "a") as log:
                 runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log, start_new_session=True)
@@ -80,6 +81,7 @@ cli.add_argument("--without-fsync", action="store_true", help="the control: node
 # Off by default, since it needs a build of that release, and a minute more. Turn it on before a release that changes a
 # format, to check the upgrade under power cuts. See journal/the-promise-checks.md.
 cli.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="begin with this older release, and upgrade its cluster before the faults")
+cli.add_argument("--other-build", type=Path, metavar="PROGRAM", help="what `rolling_upgrade` installs: a build with the same engine; by default the same program")
 cli.add_argument("--show", type=int, default=4, help="for how many faults a breach of each promise is shown")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 try:

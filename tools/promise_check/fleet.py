@@ -16,6 +16,8 @@ WORKERS = 4
 EVERY_WORKER = list(range(-WORKERS, 0))
 # Longer than a job may stand still.
 LONG = PAUSE_SECONDS + 12
+# What each node gets to come back, before the next is upgraded.
+UPGRADE_SECONDS = 6
 
 
 def replaced(who: list[int], seconds: float, at: float = 0) -> list[Step]:
@@ -75,6 +77,18 @@ def leader_cut_off_with_workers(draw: Random, everyone: list[int]) -> list[Step]
     count = draw.choice([2, WORKERS])
     cut = severed(everyone[:1] + EVERY_WORKER[:count], everyone[1:] + EVERY_WORKER[count:])
     return [*cut, Step(draw.choice([5, 16]), "heal", everyone + EVERY_WORKER)]
+
+
+def zone_lost(draw: Random, everyone: list[int]) -> list[Step]:
+    """The largest minority of the core nodes, mostly with the leader, and half of the workers. Empty machines come later."""
+    return replaced(everyone[: (len(everyone) - 1) // 2] + EVERY_WORKER[: WORKERS // 2], draw.choice([10, LONG, LONG]))
+
+
+def rolling_upgrade(draw: Random, everyone: list[int]) -> list[Step]:
+    """One node after another is stopped, and started with another build of the same engine."""
+    order = draw.sample(everyone + EVERY_WORKER, len(everyone) + WORKERS)
+    turns = (down([it], 1, UPGRADE_SECONDS * turn, [("swap_builds", None)]) for turn, it in enumerate(order))
+    return [step for turn in turns for step in turn]
 
 
 def store_outage(draw: Random, everyone: list[int]) -> list[Step]:
@@ -148,6 +162,12 @@ OF_WORKERS = (
     workers_on_old_disks,
     workers_cut_off,
 )
-OF_BOTH_ROLES = (leader_lost_with_workers, power_cut_of_the_fleet, leader_cut_off_with_workers)
+OF_BOTH_ROLES = (
+    leader_lost_with_workers,
+    power_cut_of_the_fleet,
+    leader_cut_off_with_workers,
+    zone_lost,
+    rolling_upgrade,
+)
 OF_THE_STORE = (store_outage, majority_goes_back, every_core_disk_loses_its_rounds)
 ALWAYS = (workers_hold_no_office, no_saved_round_is_lost_with_a_machine, a_worker_leaves_on_notice, one_side_confirms)

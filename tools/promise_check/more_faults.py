@@ -205,6 +205,11 @@ def power_cut_with_the_outputs(draw, everyone):
     return [Step(0, "power_cut", everyone), Step(0, "cut_output_power", []), Step(1, "start", everyone)]
 
 
+def death_between_two_dates(draw, everyone):
+    """All machines crash or lose their power when one map of a detached series has been replaced, and mostly not the others."""
+    return [Step(0, "ambush", everyone), *draw.choice([down, dark])(everyone, draw.choice([0, 2]))]
+
+
 def full_etcd(draw, everyone):
     """Old revisions fill etcd until it refuses every write. Then the leader may die, or all machines, so that an election is needed too."""
     return [Step(0, "fill_etcd", []), *down(draw.choice([[], everyone[:1], everyone]), 1, at=0.1), Step(20, "start", everyone)]
@@ -271,11 +276,11 @@ MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_f
 # The same holds while storage fails for one or two machines only.
 STORAGE = (failing_input, hung_output_of_one, store_out_of_reach, missing_mount)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, *strains.KINDS, *turnover.KINDS, *fleet.OF_WORKERS, *fleet.OF_THE_STORE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
+AFTER_A_CALM = (*MINORITY, *STORAGE, *strains.KINDS, *turnover.KINDS, *fleet.OF_WORKERS, *fleet.OF_THE_STORE, fleet.rolling_upgrade, death_between_two_dates, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output, unreadable_files), "operators": (troubled_drain, needless_recovery)}
-GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
+GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs, death_between_two_dates), "authority": (full_etcd, recovery_beside_a_quorum)}
 GROUPS |= {"greed": (flood, full_room), "merges": (recovery_beside_a_quorum, troubled_merge, swapped_disks)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN, "turnover": turnover.KINDS}
 GROUPS |= {"workers": fleet.OF_WORKERS, "fleet": fleet.OF_BOTH_ROLES, "store": fleet.OF_THE_STORE, "strains": strains.KINDS}
@@ -296,7 +301,7 @@ def line_up(fault, leader, voters):
 
 def forgets(fault):
     """Whether it makes a core node's disk lose something that it had synced."""
-    harms = ("wipe", "wipe_etcd", "restore", "flip", "truncate", "lose_rounds")
+    harms = ("wipe", "wipe_etcd", "replace", "restore", "flip", "truncate", "lose_rounds")
     return any(step.deed in harms and not set(step.who) <= set(fleet.EVERY_WORKER) for step in fault.steps)
 
 

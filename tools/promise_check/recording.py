@@ -28,7 +28,7 @@ from history.record import ENDS, Record
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, fleet, greed, more_faults, placing, privacy, reviewers, series, stopped, strains, strict, surveys, tap, upgrade
+from . import bucket, errands, fleet, greed, more_faults, outlining, patching, placing, privacy, reissuing, reviewers, series, stopped, strains, strict, surveys, tap, upgrade
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -71,8 +71,10 @@ class Clients(Recorder):
         surveyor = surveys.Surveyor(self, cluster.models, shared.store, seed)
         self.loops += [surveyor.label, *[surveyor.label_finely] * has_small_workers]
         self.loops += [series.Historian(self, cluster.models, seed).label]
+        self.loops += [reissuing.Reissuer(self, cluster.models, shared, seed, is_in_store).publish for is_in_store in (False, True)]
+        self.loops += [outlining.Outliner(self, cluster.models, seed).outline]
         # Moto's server is too slow for so many chunks.
-        self.loops += [placing.Placer(self, cluster.models, shared.store).publish] if has_store else []
+        self.loops += [placing.Placer(self, cluster.models, shared.store).publish, patching.Patcher(self, cluster.models, shared.store).patch] if has_store else []
         self.loops += [reviewers.Reviewers(self, cluster.models, shared.store, seed).review] * 2
         self.loops += [lambda node=node: self.knock(node) for node in self.nodes]
         self.loops += [lambda node=node: self.ask_after_slow_jobs(node) for node in self.nodes]
@@ -318,7 +320,7 @@ class Saboteur:
         elif deed in strains.Strains.DEEDS:
             getattr(self.strains, deed)(who, *what)
             outcomes = [None] * len(who)
-        elif deed in ("fill_etcd", "swap_disks", "recover_apart", "claim", *greed.Greed.DEEDS):
+        elif deed in ("fill_etcd", "swap_disks", "recover_apart", "claim", "ambush", *greed.Greed.DEEDS):
             getattr(self.greed if deed in greed.Greed.DEEDS else self, deed)(who)
             outcomes = [None] * len(who)
         else:
@@ -347,6 +349,13 @@ class Saboteur:
         with ThreadPoolExecutor() as pool:
             list(pool.map(fill, voters))
         self.wire.write("full etcd", began, is_full=is_full.is_set())
+
+    def ambush(self, who):
+        """Freezes these machines the moment that a series has begun to appear. The fault's next step kills them."""
+        began, has_struck = self.wire.now(), reissuing.await_an_install(self.cluster.outputs)
+        for number in who:
+            self.cluster.machines[number].freeze()
+        self.wire.write("ambush", began, has_struck=has_struck)
 
     def swap_disks(self, who):
         """Two machines that are down get each other's data."""
@@ -436,12 +445,12 @@ class Saboteur:
             else:
                 self.do(step.deed, [line[place] for place in step.who], *what)
             # These take as long as they take, so the later steps count from their end.
-            if step.deed in ("fill_etcd", "hoard", "flood"):
+            if step.deed in ("fill_etcd", "hoard", "flood", "ambush"):
                 origin = self.wire.now()
                 self.note_memory()
             elif step.deed == "ballast":
                 origin = self.wire.now() - step.at
-        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE, *strains.KINDS) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
+        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE, *strains.KINDS, fleet.zone_lost) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
     def poison(self, first_round, restarts):
@@ -552,6 +561,8 @@ def record(options, folder):
     cluster = sandbox.Cluster(folder, options.nodes, options.upgrade_from or jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder), fleet.WORKERS * options.workers)
     for worker in cluster.machines[cluster.cores :] if options.worker_memory else ():
         worker.command = [f"--memory={options.worker_memory}" if str(word).startswith("--memory=") else word for word in worker.command]
+    for machine in cluster.machines:
+        machine.other_build = str(options.other_build or jobs.binary())
     shared = SharedFolders(cluster, read_faults, store)
     with store.serving(cluster.scratch / "store" if options.store else None), tap.listening(folder), cluster:
         print("A power cut kept a synced write, and lost two that were not synced.", flush=True)

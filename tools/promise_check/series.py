@@ -43,11 +43,11 @@ def write_inputs(folder: Path, seed: int) -> Path:
     return folder
 
 
-def words_of(kind: str, inputs: Path, out: Path) -> list[Any]:
+def words_of(kind: str, inputs: Path, out: Path | str) -> list[Any]:
     if kind == "catalogue":
-        return [inputs / "items.json", *OPTIONS, "--crs=EPSG:3035", "--resolution=8", "-o", out / "map.tif"]
+        return [inputs / "items.json", *OPTIONS, "--crs=EPSG:3035", "--resolution=8", "-o", f"{out}/map.tif"]
     dates, merging = [inputs / f"{year}.tif" for year in YEARS], ["--min-area=30"] * (kind == "merged series")
-    outputs = ["-o", out / "{date}.tif", "--change", out / "change.tif"]
+    outputs = ["-o", f"{out}/{{date}}.tif", "--change", f"{out}/change.tif"]
     return [*dates, *OPTIONS, "--legend", inputs / "legend.json", *merging, *outputs]
 
 

@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, fleet, greed, placing, privacy, reviewers, series, stopped, strains, surveys, turnover, upgrade
+from . import errands, fleet, greed, outlining, patching, placing, privacy, reissuing, reviewers, series, stopped, strains, surveys, turnover, upgrade
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -141,7 +141,7 @@ def is_change(deed):
     """Whether it harmed or mended a machine."""
     if deed["deed"] == "recover":
         return any('"recovered":true' in outcome["stdout"] for outcome in deed["outcomes"])
-    return deed["deed"] != "keep_copy" and (deed["deed"] != "start" or any(deed["outcomes"]))
+    return deed["deed"] not in ("keep_copy", "ambush") and (deed["deed"] != "start" or any(deed["outcomes"]))
 
 
 def time_of(change, record):
@@ -233,8 +233,8 @@ def a_minority_costs_only_time(record, _):
 
 
 def turnover_holds_no_job_up(record, _):
-    """Promises 110 and 128. That one node keeps restarting, or that workers come and go, is no excuse for a job to stand still for 30 s."""
-    for fault in (fault for kind in (turnover.constant_turnover, *fleet.OF_WORKERS) for fault in turnover.faults_of(record, kind)):
+    """Promises 67, 110 and 128. That one node keeps restarting, or that workers come and go, is no excuse for a job to stand still for 30 s."""
+    for fault in (fault for kind in (turnover.constant_turnover, *fleet.OF_WORKERS, fleet.rolling_upgrade) for fault in turnover.faults_of(record, kind)):
         for job, start, end in standstills(record, record.sights, excuses=lambda deed: False):
             if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS:
                 yield f"job {job} stood still from {start:.0f} s to {end:.0f} s", fault
@@ -293,6 +293,7 @@ def a_needless_recovery_changes_nothing(record, _):
 def every_fault_struck(record, _):
     """Otherwise the run shows less than it seems to."""
     yield from (("etcd could not be filled", entry) for entry in record.of("full etcd") if not entry["is_full"])
+    yield from (("no series appeared while a fault waited for one", entry) for entry in record.of("ambush") if not entry["has_struck"])
     for entry in record.of("recovery apart"):
         if entry["code"] or '"recovered":true' not in entry["stdout"]:
             yield "a minority that was cut off could not be recovered", entry
@@ -341,5 +342,8 @@ ALWAYS = (
     *series.ALWAYS,
     *reviewers.ALWAYS,
     *placing.ALWAYS,
+    *patching.ALWAYS,
+    *reissuing.ALWAYS,
+    *outlining.ALWAYS,
     *strains.ALWAYS,
 )

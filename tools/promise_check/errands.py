@@ -19,6 +19,8 @@ GREEDY_USER = "aside-midas"
 USERS = ("aside-ida", "aside-jon", GREEDY_USER)
 # An older release has added this one.
 VETERAN_USER = "aside-olga"
+# A detached job of this one may replace what a command has written.
+OPERATOR = "aside-otto"
 # For how long a job may go on saving rounds once its input has changed.
 NOTICE_SECONDS = 30
 SMALL = {"key": "wrong", "model": "mosaic:8x8,seed=1"}

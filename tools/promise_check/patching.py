@@ -16,7 +16,7 @@ import zarr
 
 from history.record import Breaches, Entry, Record
 
-from . import bucket
+from . import bucket, errands
 from .surveys import has_failed, outcome_of
 
 CLASSES, HEIGHT, WIDTH, PLOT = 4, 40, 540_000, 256
@@ -67,9 +67,9 @@ class Patcher:
         self.wire.write("patched map", began, map=reading, allowed=allowed)
 
     def label(self, words: list[Any]) -> Entry:
-        began, outcome = self.wire.now(), outcome_of(self.clients, "label", *words)
+        began, outcome = self.wire.now(), outcome_of(self.clients, "label", *words, user=errands.OPERATOR)
         while outcome["code"] == 0 and outcome["last"]["event"] == "submitted" and self.clients.has_time():
-            watch = outcome_of(self.clients, "watch", outcome["last"]["job"])
+            watch = outcome_of(self.clients, "watch", outcome["last"]["job"], user=errands.OPERATOR)
             outcome = watch if watch["last"] or watch["code"] != 1 else outcome
         return dict(self.wire.write("patch", began, words=list(map(str, words)), **outcome))
 

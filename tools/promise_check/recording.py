@@ -83,6 +83,7 @@ class Clients(Recorder):
     def start(self):
         for name in errands.USERS:
             self.enrol(name)
+        self.enrol(errands.OPERATOR, "operator")
         return super().start()
 
     def retry(self, attempt):

@@ -37,7 +37,7 @@ def without_rightful_failures(record):
     jobs, harms, entries = {entry["job"] for entry in record.of("poison")}, storage_harms(record), []
     # The other side's end of a job is listed by itself. Whether the job's own end has changed is still checked.
     is_twin = lambda status: record.of("recovery apart") and record.owners.get(status.get("twin_of")) == status["user"]
-    is_ordinary = lambda status: status["job"] not in jobs and not is_twin(status) and status["user"] not in (*errands.USERS, errands.VETERAN_USER)
+    is_ordinary = lambda status: status["job"] not in jobs and not is_twin(status) and status["user"] not in (*errands.USERS, errands.VETERAN_USER, errands.OPERATOR)
     for entry in record.entries:
         if entry["op"] == "list" and entry["status"] == 200:
             entries.append(entry | {"reply": list(filter(is_ordinary, entry["reply"]))})

@@ -39,9 +39,9 @@ def write_survey(path: Path, seed: int) -> Path:
     return path
 
 
-def outcome_of(clients: Any, *words: Any) -> Entry:
+def outcome_of(clients: Any, *words: Any, user: str = errands.USERS[0]) -> Entry:
     """Runs one command of the program to its end."""
-    with clients.program.start(errands.USERS[0], *words) as (child, end):
+    with clients.program.start(user, *words) as (child, end):
         events, (code, complaints) = list(map(json.loads, child.stdout)), end()
     return {"code": code, "last": events[-1] if events else None, "reply": complaints}
 

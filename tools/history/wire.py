@@ -104,5 +104,5 @@ class Wire:
         if response.status == 200 and op == "best":
             return {key: reply[key] for key in ("round", "report")}
         if response.status == 200 and op == "list":
-            return [{key: status[key] for key in ("job", "user", "priority", "state", "reason", "saved_round", "confirmed", "recovered_at", "twin_of") if key in status} for status in reply]
+            return [{key: status[key] for key in ("job", "user", "priority", "state", "reason", "saved_round", "progress", "confirmed", "recovered_at", "twin_of") if key in status} for status in reply]
         return None if response.status == 200 and op == "browse" else reply

@@ -63,5 +63,5 @@ Under seed 930920 a job gave its reason after 24 s, and three seconds later was 
 
 ## What the check lacks
 
-No record kills a detached series while it publishes, or has a Zarr that is large enough for an update of one chunk, or `polygons --cluster`. Only tests and the trials above cover those.
+No record killed a detached series while it published, or had a Zarr that is large enough for an update of one chunk, or `polygons --cluster`. [They were added later](checking-0-6-0.md).
 `versions --restore` brings back one date of a series, which may then break the rules with the others.

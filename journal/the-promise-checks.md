@@ -616,7 +616,7 @@ Only tests check these. `tests/cluster/test_promise_check.py` demands that every
 | The limits of 1,000 and 10,000 jobs, and on uploads | 41, 80 | At those limits the other clients are rightly refused too |
 | Times of an hour or a day, and what is deleted | 64, 78 | A run is shorter than that, and uploads may stay for an hour |
 | Where copies lie | 58 | No client sees it, and each node here is a machine of its own |
-| `cluster up`, new machines, an etcd of one's own, upgrades of one node at a time, and Ray | 57, 65 to 67, 69 | They need other clusters than the sandbox makes |
+| `cluster up`, new machines, an etcd of one's own, and Ray | 57, 65, 66, 69 | They need other clusters than the sandbox makes |
 | The program's 3 s and 10 s, and a voter's 3 s | 29, 48 | They need a sight of what the program and the voters do, which no client has |
 | What the page shows | 82 | It needs a browser |
 | The mathematics and the files | 84 to 109, 117, 119, 122 to 124, 126, 136, 139, 141, 142, 144, 146 | They hold in one process, to whose answers `same_bits` holds the cluster |

@@ -1,0 +1,48 @@
+# Checking 0.6.0
+<!-- Checking and measuring: Whether the release keeps every promise, and why two jobs stood still in silence -->
+
+**The problem.** [The last records](checking-series-and-resampling.md#the-records) ended with two standstills that nobody could explain. No record had killed a detached series, updated one chunk of a Zarr, outlined a map on the nodes, lost a zone or upgraded one node at a time.
+Somebody who wrote none of the product added those, read the last changes, and recorded the final build.
+
+## What the record has gained
+
+| Client or fault | What it does | What is demanded |
+|---|---|---|
+| `reissuing.py` | The nodes publish three editions of a series in turn under the same names, on a disk and in the store. Every fourth job is cancelled while it publishes | Each file is always of an allowed edition. Once the job has ended, all are of one |
+| `death_between_two_dates` | It watches the series' folder, and kills all machines the moment that the first file is replaced | The same |
+| `patching.py` | It updates one or two chunks of a Zarr of 540,000 columns in the store, reads it meanwhile, and restores some parents | The map is the earlier one or the later, and never a mixture. Its classes are certain, so they are known without the program |
+| `outlining.py` | `polygons --cluster` on a map of nine squares | The bytes of one process |
+| `zone_lost` | The largest minority of the core nodes and half of the workers vanish with their disks. Machines with new names come later | With a store, no job stands still for 30 s |
+| `rolling_upgrade` | Each node in turn restarts with `--other-build`, which must have the same engine | No job stands still for 30 s, and no restart excuses one |
+
+A fault at a random time would seldom meet an install, which takes a few milliseconds. So that one lies in wait.
+The client of the long map first ran as an ordinary user, and its detached updates were rightly refused after a restore. It is now an operator.
+
+## The two standstills
+
+Their records were not kept, so neither cause is proven for its own seed. But each symptom was made again.
+
+**A step that no client can see.** Round 0 has no report, and counts as the first tenth of the way to round 1. Its last tile makes the progress 0.1, and saving it leaves the progress at 0.1. The leader took that saving for a step, and began its 24 s anew.
+With a store that held its writes for 19 s, and then a starved tile, a real job showed `running`, round 0 and 0.1 from 3.7 s to 43.1 s, with no reason. That fits seed 930920, whose job lost its reason without getting further.
+
+**The check was blind.** The recorder dropped `progress` from lists of jobs. In a starved run a job got from 0.07 to 0.1, and so rightly lost its reason, but the only sight of that which counted was a list. That fits seed 587829, whose job's progress rose and was not counted. Lists now keep it.
+
+Our first guess was that a new leader inherits a lower progress than a client has seen. No record showed that. A load of 400 was not needed either: to pin a whole record to two cores starves it, and nobody else.
+
+## Tests that others had removed or changed
+
+Nothing had to be restored.
+
+| Test of 0.5.0 | Judgement |
+|---|---|
+| `test_failed_companions.py` | Stricter. Two tests became one, which demands both files or neither at four points of failure, and that the first version is kept |
+| `test_undone_confidences.py`, `test_undos_after_a_kill.py` | They moved into that file with the same demands. The kill that could come too late is now staged, and never skipped |
+| `test_undos_in_lax_stores.py` | Stricter there: a store like MinIO may no longer keep a failed run's confidence |
+| `test_changed_networks.py` | Its subject went with the announced break of promise 106. `test_predict.py` makes the same demands of calls without a version |
+| `test_habits.py`, `test_coded_arrays.py` | Each input that now states its shape, its scale or `trust_input` falls under an announced break, and the new refusals are tested |
+| `test_unlike_scenes.py` | Stricter for polygons beside a raster. The open bug of 10 bits beside 12 became a stated limit, with no change to the program |
+| `test_nightly.py` | A warm start may now have the digest of a cold one. It must take fewer rounds and name its start. Its `--trust-input` follows an announced break |
+| `test_others_files_in_a_state.py`, `test_masks_at_low_temperatures.py`, `test_fractions_in_a_penalty.py` | Their open bugs were mended, and each test became wider. One tolerance for masks grew from 1e-4 to 1e-3, as it now covers the cases that had been allowed 1e-2 |
+
+Two changes had not been read by anybody else. A young job's packs gather for a sixth of its age, where it was an eighth. That changes only when an unsaved entry is written, the cap of 8 s stays, and the test that it satisfies is unchanged.
+A sample is again timed by the wall clock. Its time decides how work is dealt and what a dry run foretells, and no answer depends on either.

@@ -31,7 +31,7 @@ Our first guess was that a new leader inherits a lower progress than a client ha
 
 ## Tests that others had removed or changed
 
-Nothing had to be restored.
+One demand had become laxer, and is restored.
 
 | Test of 0.5.0 | Judgement |
 |---|---|
@@ -42,7 +42,7 @@ Nothing had to be restored.
 | `test_habits.py`, `test_coded_arrays.py` | Each input that now states its shape, its scale or `trust_input` falls under an announced break, and the new refusals are tested |
 | `test_unlike_scenes.py` | Stricter for polygons beside a raster. The open bug of 10 bits beside 12 became a stated limit, with no change to the program |
 | `test_nightly.py` | A warm start may now have the digest of a cold one. It must take fewer rounds and name its start. Its `--trust-input` follows an announced break |
-| `test_others_files_in_a_state.py`, `test_masks_at_low_temperatures.py`, `test_fractions_in_a_penalty.py` | Their open bugs were mended, and each test became wider. One tolerance for masks grew from 1e-4 to 1e-3, as it now covers the cases that had been allowed 1e-2 |
+| `test_others_files_in_a_state.py`, `test_masks_at_low_temperatures.py`, `test_fractions_in_a_penalty.py` | Their open bugs were mended, and each test became wider. But three cases of masks had been held to 1e-4, and were allowed 1e-3. They have their test again |
 
 Two changes had not been read by anybody else. A young job's packs gather for a sixth of its age, where it was an eighth. That changes only when an unsaved entry is written, the cap of 8 s stays, and the test that it satisfies is unchanged.
 A sample is again timed by the wall clock. Its time decides how work is dealt and what a dry run foretells, and no answer depends on either.

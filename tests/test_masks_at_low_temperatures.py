@@ -35,6 +35,11 @@ def test_a_tree_with_a_mask_is_exact_at_a_low_temperature(tmp_path, mask, temper
     assert error(tmp_path, mask, temperature) < 1e-3
 
 
+@pytest.mark.parametrize(("mask", "temperature"), [(-np.inf, 1e-4), (-np.inf, 1e-6), (-1e9, 1)])
+def test_it_is_closer_still_without_a_large_mask_or_a_low_temperature(tmp_path, mask, temperature):
+    assert error(tmp_path, mask, temperature) < 1e-4
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_a_chain_with_ties_and_large_entries_is_right_or_refused(tmp_path, seed):
     rng = np.random.default_rng(seed)

@@ -102,6 +102,15 @@ struct Known {
     nodes_heard: HashMap<String, usize>,
     /// How long a request through a load balancer is waited for, if that is longer than at first.
     balanced_wait: Duration,
+    /// The last ping on behalf of the requests that wait for each node. It is locked while the next is under way.
+    shared_pings: HashMap<String, Arc<tokio::sync::Mutex<Option<SharedPing>>>>,
+}
+
+#[derive(Clone, Copy)]
+struct SharedPing {
+    began: Instant,
+    ended: Instant,
+    is_answered: bool,
 }
 
 impl Nodes {
@@ -232,7 +241,7 @@ impl Nodes {
     pub async fn while_alive<T>(&self, node: &str, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         let silence = async {
             sleep(PING_EVERY).await;
-            while self.ping(node).await.is_some() {
+            while self.has_lately_answered(node).await {
                 sleep(PING_EVERY).await;
             }
         };
@@ -244,7 +253,25 @@ impl Nodes {
         }
     }
 
-    /// The same for work that needs the leader, and that any node can do. A node that is cut off would hold it for 12 s.
+    /// One ping serves all requests that wait for a node. A publisher has thousands, and each ping would take a connection.
+    async fn has_lately_answered(&self, node: &str) -> bool {
+        let asked = Instant::now();
+        let shared = self.known.lock().unwrap().shared_pings.entry(node.to_owned()).or_default().clone();
+        let mut last = shared.lock().await;
+        match *last {
+            Some(ping) if ping.ended > asked || (ping.is_answered && asked < ping.began + PING_EVERY) => {
+                ping.is_answered
+            }
+            _ => {
+                let (began, is_answered) = (Instant::now(), self.ping(node).await.is_some());
+                *last = Some(SharedPing { began, ended: Instant::now(), is_answered });
+                is_answered
+            }
+        }
+    }
+
+    /// [Waits](Nodes::while_alive) for work that needs the leader, and that any node can do. A node that is cut off would
+    /// hold it for 12 s.
     pub async fn while_in_touch<T>(
         &self,
         node: &str,

@@ -37,8 +37,14 @@ static LAST_HEDGE: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// From now on, a write that stands still is sent again beside its first try. It is for a process that is taken for hung
 /// before that try would be given up. A slow store loses nothing by it, and gets hardly more requests.
+///
+/// A whole cluster may be waiting for such a process, so its small requests are hedged as soon as they are late.
 pub fn hedge_writes() {
     LAST_HEDGE.lock().unwrap().get_or_insert_with(Instant::now);
+}
+
+pub fn is_hedging() -> bool {
+    LAST_HEDGE.lock().unwrap().is_some()
 }
 
 fn may_hedge() -> bool {

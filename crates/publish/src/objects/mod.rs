@@ -190,7 +190,9 @@ impl Objects {
         if size <= WHOLE_BYTES_MAX && !is_fenced {
             let mut whole = vec![0; size as usize];
             content.read_exact(&mut whole)?;
-            return self.bucket.put(part, whole.into(), None).map(drop);
+            let is_in_place = !part.to_string().starts_with(&self.layout.drafts().to_string());
+            let put = if is_in_place { Bucket::put_to_stay } else { Bucket::put };
+            return put(&*self.bucket, part, whole.into(), None).map(drop);
         }
         let watch = |upload: Upload| match upload {
             Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
@@ -298,7 +300,7 @@ impl Storage for Objects {
     }
 
     fn create(&self, record: &Place, content: Bytes) -> io::Result<bool> {
-        Ok(self.bucket.put(record, content, None)?.is_some())
+        Ok(self.bucket.put_to_stay(record, content, None)?.is_some())
     }
 
     fn entries(&self, folder: &Place) -> io::Result<Vec<String>> {

@@ -42,7 +42,7 @@ impl Placing for Objects {
         let name = zarr::name_at_out(suffix, &names.renamed);
         let object = suffixed(&self.layout.out, &name);
         let put = |expected: Option<&str>| {
-            Ok::<_, io::Error>(unless_absent(self.bucket.put(&object, content.clone(), expected))?.flatten())
+            Ok::<_, io::Error>(unless_absent(self.bucket.put_to_stay(&object, content.clone(), expected))?.flatten())
         };
         let mut tag = if names.are_emptied { None } else { put(None)? };
         if tag.is_none() {

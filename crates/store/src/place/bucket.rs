@@ -13,6 +13,7 @@ use seamline_io::pulse;
 
 use super::Place;
 use super::remote::{Remote, describe};
+use super::state::HEDGED_BYTES_MAX;
 use super::store::{ANSWER, AS_DELETION, IF_GENERATION, IF_MATCH, Use, connect, connect_for_parts};
 
 /// An upload's parts are all of one size, as some stores demand, and are this large unless there would be too many.
@@ -63,6 +64,11 @@ pub trait Bucket: Send + Sync {
     fn list(&self, folder: &Place) -> io::Result<Vec<(String, Tagged)>>;
 
     fn put(&self, object: &Place, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>>;
+
+    /// The same for an object that is meant to stay. A try that is late may be left to itself, and take effect at any time.
+    fn put_to_stay(&self, object: &Place, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
+        self.put(object, content, expected)
+    }
 
     /// Writes an object in parts. Unlike a `put`, it can take effect only once, however often its requests arrive.
     fn upload(
@@ -134,6 +140,14 @@ impl Bucket for Cloud {
     fn put(&self, object: &Place, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
         conditionally(&to_write(object)?, expected, |it| async move { it.store.put(&it.key, content.into()).await })
             .map(|written| written.map(new_tag))
+    }
+
+    fn put_to_stay(&self, object: &Place, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
+        if content.len() > HEDGED_BYTES_MAX {
+            return self.put(object, content, expected);
+        }
+        let put = |it: Remote| async move { it.promptly(|| it.store.put(&it.key, content.clone().into())).await };
+        Ok(conditionally(&to_write(object)?, expected, put)?.map(new_tag))
     }
 
     fn upload(
@@ -255,7 +269,7 @@ fn to_write(object: &Place) -> io::Result<Remote> {
 }
 
 pub(super) fn head(remote: &Remote) -> io::Result<Option<ObjectMeta>> {
-    match remote.run(|it| async move { describe(&*it.store, &it.key).await }) {
+    match remote.run(|it| async move { it.promptly(|| describe(&*it.store, &it.key)).await }) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         found => found.map(Some),
     }

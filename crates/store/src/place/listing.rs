@@ -288,15 +288,17 @@ impl<E: Send> Listing<'_, E> {
         let delimiter = (!self.is_recursive).then_some("/".into());
         let offset = range.after.clone().filter(|_| page_token.is_none());
         let options = PaginatedListOptions { offset, page_token, delimiter, ..PaginatedListOptions::default() };
-        let request = async move {
-            let listed = Arc::default();
-            let mut page = LISTED.scope(Arc::clone(&listed), store.list_paginated(prefix.as_deref(), options)).await;
-            if let Ok(page) = &mut page {
+        let request = |remote: Remote| async move {
+            let page = || async {
+                let (listed, request) = (Arc::default(), store.list_paginated(prefix.as_deref(), options.clone()));
+                let mut page = LISTED.scope(Arc::clone(&listed), request).await?;
                 page.result.objects.append(&mut listed.lock().unwrap());
-            }
+                Ok(page)
+            };
+            let page = remote.promptly(page).await;
             Ok(range.arrivals.clone().send((range, page)).is_ok())
         };
-        self.remote.start(|_| request).map(drop)
+        self.remote.start(request).map(drop)
     }
 }
 

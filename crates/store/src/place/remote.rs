@@ -20,7 +20,7 @@ use super::site::Site;
 use super::store::{Use, connect, root_cause};
 use super::{ListedFile, Stamp};
 use crate::transport::{BadRequest, NoRoom, RangeRefused};
-use crate::wire::{PULSE, cause_of_type};
+use crate::wire::{PULSE, cause_of_type, is_hedging};
 
 /// The requests that one call has under way at a time.
 const REQUESTS_MAX: usize = 64;
@@ -122,13 +122,30 @@ impl Remote {
         Ok(runtime()?.spawn(PULSE.scope(Pulse::current(), task)).abort_handle())
     }
 
+    /// Makes a small request. A process that [others wait for](crate::hedge_writes) makes it again if it is late.
+    pub async fn promptly<T, F>(&self, request: impl Fn() -> F) -> object_store::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        if !is_hedging() {
+            return request().await;
+        }
+        let answer = || async {
+            match request().await {
+                Err(absence @ object_store::Error::NotFound { .. }) => Ok(Err(absence)),
+                answer => answer.map(Ok),
+            }
+        };
+        Site::of(self).hedged(answer).await?
+    }
+
     pub fn requests_max(&self) -> usize {
         if self.is_web_server() { WEB_REQUESTS_MAX } else { REQUESTS_MAX }
     }
 
     /// The whole file, if `admit` accepts its size.
     pub fn get<T, E>(&self, admit: impl FnOnce(u64) -> Result<T, E>) -> io::Result<Option<Result<Whole<T>, E>>> {
-        let answer = match self.run(|it| async move { it.store.get(&it.key).await }) {
+        let answer = match self.run(|it| async move { it.promptly(|| it.store.get(&it.key)).await }) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             answer => answer?,
         };

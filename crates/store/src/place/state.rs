@@ -19,7 +19,7 @@ use crate::transport::UNLESS_FULL;
 const FOLDER: &str = "seamline-state";
 
 /// A write of up to so many bytes takes about as long as any request, so it can be told when one is late.
-const HEDGED_BYTES_MAX: usize = 1 << 20;
+pub(super) const HEDGED_BYTES_MAX: usize = 1 << 20;
 
 /// A node's own way to that folder. It is the operator's choice, so no [fence](seamline_io::access::Fence) applies.
 ///

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use seamline_io::pulse::Pulse;
 use seamline_io::{Finished, OutputError, PerProcess};
 use seamline_store::{Place, Tagged};
 use serde::{Deserialize, Serialize};
@@ -423,6 +424,16 @@ impl Draft {
             self.claim.free_names = names.map_err(|cause| self.log.failed(cause))?;
         }
         Ok(())
+    }
+
+    /// Has a thread find out which conditions its store heeds, so that the commit need not wait for that.
+    pub fn probe_meanwhile(&self) {
+        let (storage, pulse) = (self.log.storage.clone(), Pulse::current());
+        if matches!(self.log.place(), Place::Url(_)) {
+            // If this fails, the commit tries again.
+            let probe = move || pulse.during(|| drop(storage.obstacles(&Files::new(), &Metadata::new())));
+            let _ = std::thread::Builder::new().name("probes".into()).spawn(probe);
+        }
     }
 
     /// Writes a part of this size. It does no harm if another try has done so.

@@ -56,6 +56,10 @@ pub(crate) struct Objects {
     layout: Layout,
     bucket: Arc<dyn Bucket>,
     conditions: OnceLock<Conditions>,
+    /// Held while those are being tried.
+    probing: Mutex<()>,
+    /// The URLs of the notes whose uploads this process has completed.
+    spent_notes: Mutex<BTreeSet<String>>,
     copies_by_uploads: OnceLock<bool>,
     /// The tags of the objects that have turned out to be tombstones.
     tombstones: Mutex<BTreeSet<String>>,
@@ -88,6 +92,8 @@ impl Objects {
             layout,
             bucket,
             conditions: OnceLock::new(),
+            probing: Mutex::default(),
+            spent_notes: Mutex::default(),
             copies_by_uploads: OnceLock::new(),
             tombstones: Mutex::default(),
             copied: Mutex::default(),
@@ -97,32 +103,47 @@ impl Objects {
     /// Tries each kind of request with a condition that does not hold. The objects for that stay, so that it takes
     /// the time of one request from then on.
     fn conditions(&self) -> io::Result<Conditions> {
+        let _turn = self.conditions.get().is_none().then(|| self.probing.lock());
         if let Some(&known) = self.conditions.get() {
             return Ok(known);
         }
-        let bucket = &self.bucket;
-        let probes = ["put", "copy", "delete"].map(|name| self.probe(name));
-        let [put, copy, delete] = &probes;
-        let create = |probe: &Place| bucket.put(probe, "probe".into(), None);
-        let is_refused = |&kind: &usize| {
-            let refusal = match kind {
-                0 => create(put).map(|tag| tag.is_none()),
-                1 => bucket.put(put, "probe".into(), Some(NO_TAG)).map(|tag| tag.is_none()),
-                2 => Ok(bucket.can_copy(put, 0) && matches!(bucket.copy(put, copy, Some(NO_TAG)), Ok(None))),
-                _ => Ok(matches!(bucket.delete(delete, NO_TAG), Ok(false))),
-            };
-            Ok(unless_absent(refusal)? == Some(true))
+        let try_all = || each(self.width(), 0..4, |&kind| self.refuses(kind));
+        let try_again = || {
+            let create = |name: &&str| self.bucket.put(&self.probe(name), "probe".into(), None);
+            each(self.width(), ["put", "copy", "delete"], create).and_then(|_| try_all())
         };
-        let mut refused = each(self.width(), 0..4, is_refused)?;
-        if refused.contains(&false) {
-            each(self.width(), probes.clone(), create)?;
-            refused = each(self.width(), 0..4, is_refused)?;
-        }
+        let upload = |expected: &Option<&str>| {
+            self.bucket.upload(&self.probe("put"), (&mut &b"probe"[..], 5), *expected, &|_| Ok(()))
+        };
+        let try_uploads = || Ok(each(self.width(), [None, Some(NO_TAG)], upload)? == [None, None]);
+        let first = try_all()?;
+        let (refused, refuses_uploads) = match first[..] {
+            [true, true, true, true] => (first, None),
+            [true, true, false, _] => both(self.width(), try_again, || try_uploads().map(Some))?,
+            _ => (try_again()?, None),
+        };
         let on_puts = refused[0] && refused[1];
         let on_copies = on_puts && refused[2];
-        let upload = |expected: &Option<&str>| bucket.upload(put, (&mut &b"probe"[..], 5), *expected, &|_| Ok(()));
-        let on_uploads = on_copies || (on_puts && each(self.width(), [None, Some(NO_TAG)], upload)? == [None, None]);
+        let on_uploads = on_copies || (on_puts && refuses_uploads.map_or_else(try_uploads, Ok)?);
         Ok(*self.conditions.get_or_init(|| Conditions { on_puts, on_copies, on_deletions: refused[3], on_uploads }))
+    }
+
+    /// One of those tries: a put to a free name, a put in the place of an object, a copy, or a deletion.
+    fn refuses(&self, kind: usize) -> io::Result<bool> {
+        let (bucket, put) = (&self.bucket, &self.probe("put"));
+        let refusal = match kind {
+            0 => bucket.put(put, "probe".into(), None).map(|tag| tag.is_none()),
+            1 => bucket.put(put, "probe".into(), Some(NO_TAG)).map(|tag| tag.is_none()),
+            2 => Ok(bucket.can_copy(put, 0) && matches!(bucket.copy(put, &self.probe("copy"), Some(NO_TAG)), Ok(None))),
+            _ => Ok(matches!(bucket.delete(&self.probe("delete"), NO_TAG), Ok(false))),
+        };
+        Ok(unless_absent(refusal)? == Some(true))
+    }
+
+    /// The first of the [conditions](Objects::conditions), which need not wait for the others.
+    fn heeds_puts(&self) -> io::Result<bool> {
+        let are_refused = || each(self.width(), 0..2, |&kind| self.refuses(kind)).map(|it| it == [true, true]);
+        Ok((self.conditions.get().is_none() && are_refused()?) || self.conditions()?.on_puts)
     }
 
     /// One of the objects at OUT.

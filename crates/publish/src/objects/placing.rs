@@ -10,7 +10,7 @@ use super::Objects;
 use crate::files::{self, Files, Metadata};
 use crate::layout::suffixed;
 use crate::state::{Position, State};
-use crate::storage::{Detail, FreeNames, Leftover, Placed, Placing, Storage, each, unless_absent};
+use crate::storage::{Detail, FreeNames, Leftover, Placed, Placing, Storage, both, each, unless_absent};
 use crate::zarr;
 
 impl Objects {
@@ -26,8 +26,8 @@ impl Objects {
 
 impl Placing for Objects {
     fn free_names(&self, shown: &Files, chunk: &str, metadata: &Metadata) -> io::Result<Option<FreeNames>> {
-        let old = self.old_metadata(shown, metadata)?;
-        if !self.conditions()?.on_puts || (files::has_map(shown) && !zarr::is_alike(&old, metadata)) {
+        let (old, heeds_puts) = both(self.width(), || self.old_metadata(shown, metadata), || self.heeds_puts())?;
+        if !heeds_puts || (files::has_map(shown) && !zarr::is_alike(&old, metadata)) {
             return Ok(None);
         }
         let mut metadata = metadata.clone();

@@ -275,9 +275,13 @@ impl Log {
     }
 
     /// Shows `visit` each record from this number on, and gives the last state.
-    pub(crate) fn follow(&self, mut number: u64, mut visit: impl FnMut(&Record)) -> io::Result<Option<State>> {
-        // Most often the first is the last, which two requests side by side tell in the time of one.
-        let at_once = self.storage.width().min(2);
+    pub(crate) fn follow(&self, number: u64, visit: impl FnMut(&Record)) -> io::Result<Option<State>> {
+        self.follow_about(1, number, visit)
+    }
+
+    /// The same, where there are probably so many. One more request beside theirs tells that no other follows.
+    fn follow_about(&self, count: usize, mut number: u64, mut visit: impl FnMut(&Record)) -> io::Result<Option<State>> {
+        let at_once = self.storage.width().min(count + 1);
         let mut last = None;
         loop {
             for record in each(at_once, (number..).take(at_once), |&number| self.record(number))? {
@@ -293,7 +297,8 @@ impl Log {
     pub(crate) fn trace(&self, claim: &Claim) -> io::Result<(Standing, State)> {
         let own = claim.draft.claim;
         let mut standing = Standing::Unseen;
-        let tail = self.follow(own.number, |Record { state, event, .. }| {
+        let own_records = 1 + usize::from(claim.free_names.is_some());
+        let tail = self.follow_about(own_records, own.number, |Record { state, event, .. }| {
             if state.at == own && matches!(event, Event::Claim { key, .. } if claim.has_key(key)) {
                 standing = Standing::Open;
             }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::files::{Files, Metadata};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::state::{DraftId, Position, State};
-use crate::storage::{Detail, FreeNames, Leftover, Placed};
+use crate::storage::{Detail, FreeNames, Leftover, Placed, both};
 
 /// What the writer of some parts knows of them. Each item saves their publisher a request.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,12 +45,16 @@ impl Log {
             if state.placers.contains(&own) {
                 return store.free_names(&self.shown(&state, Detail::Sizes)?, chunk, metadata);
             }
-            let mut claims = Vec::new();
-            self.follow(state.last_claim() + 1, |record| {
-                claims.extend(matches!(record.event, Event::Claim { .. }).then_some(record.state.at.number));
-            })?;
+            let claims = || {
+                let mut claims = Vec::new();
+                self.follow(state.last_claim() + 1, |record| {
+                    claims.extend(matches!(record.event, Event::Claim { .. }).then_some(record.state.at.number));
+                })?;
+                Ok(claims)
+            };
+            let (claims, shown) = both(self.storage.width(), claims, || self.shown(&state, Detail::Sizes))?;
             let Some(next) = state.with_placer(own, &claims) else { return Ok(None) };
-            let names = store.free_names(&self.shown(&state, Detail::Sizes)?, chunk, metadata)?;
+            let names = store.free_names(&shown, chunk, metadata)?;
             if names.is_none() || self.append(Event::Placing, next)?.is_ok() {
                 return Ok(names);
             }

@@ -7,6 +7,7 @@
 //! The same bytes may get the same tag again. So small parts are [signed](crate::storage::Storage::sign), and the others
 //! are moved out of a draft that is discarded before the next commit.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read};
 
@@ -298,6 +299,12 @@ impl Installer<'_> {
                 bucket.get(source, None).and_then(|content| bucket.put(target, content, expected)),
             );
         }
+        if fence == Fence::Source && size <= WHOLE_BYTES_MAX {
+            // A part is never changed, so it is enough that it is still there.
+            let content = unless_unconfirmed(bucket.get(source, None).map(Some))?;
+            let Some(content) = content.filter(|it| it.len() as u64 == size) else { return Ok(None) };
+            return self.upload(target, (&mut &*content, size), expected, &|| Ok(bucket.head(source)?.is_some()));
+        }
         let Some(before) = bucket.head(source)?.filter(|found| found.size == size) else { return Ok(None) };
         let is_unchanged = || Ok(bucket.head(source)?.as_ref() == Some(&before));
         self.upload(target, (&mut objects.open(source, size)?, size), expected, &is_unchanged)
@@ -309,16 +316,23 @@ impl Installer<'_> {
         target: &Place,
         content: (&mut dyn Read, u64),
         expected: Option<&str>,
-        is_wanted: &dyn Fn() -> io::Result<bool>,
+        is_wanted: &(dyn Fn() -> io::Result<bool> + Sync),
     ) -> io::Result<Option<String>> {
         let bucket = &self.objects.bucket;
         // Not every store that heeds the condition of a put heeds that of an upload.
         let is_as_expected = || Ok::<_, io::Error>(bucket.head(target)?.map(|it| it.tag).as_deref() == expected);
+        let is_due = || both(self.objects.width(), is_wanted, self.is_pending).map(|answers| answers == (true, true));
+        let note = Cell::new(None);
         let watch = |upload: Upload| match upload {
-            Upload::Begun(id) => self.objects.note(self.version.draft, target, id),
-            Upload::Sent if is_wanted()? && (self.is_pending)()? && is_as_expected()? => Ok(()),
+            Upload::Begun(id) => self.objects.note(self.version.draft, target, id).map(|place| note.set(Some(place))),
+            Upload::Sent if is_due()? && is_as_expected()? => Ok(()),
             Upload::Sent => Err(ErrorKind::Interrupted.into()),
         };
-        if is_as_expected()? { unless_unconfirmed(bucket.upload(target, content, expected, &watch)) } else { Ok(None) }
+        if content.1 > WHOLE_BYTES_MAX && !is_as_expected()? {
+            return Ok(None);
+        }
+        let tag = unless_unconfirmed(bucket.upload(target, content, expected, &watch))?;
+        self.objects.spent_notes.lock().unwrap().extend(note.take().filter(|_| tag.is_some()).map(|it| it.to_string()));
+        Ok(tag)
     }
 }

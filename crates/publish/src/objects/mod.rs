@@ -216,7 +216,7 @@ impl Objects {
             return put(&*self.bucket, part, whole.into(), None).map(drop);
         }
         let watch = |upload: Upload| match upload {
-            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
+            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id).map(drop),
             _ => Ok(()),
         };
         match self.bucket.upload(part, (content, size), None, &watch) {
@@ -227,13 +227,16 @@ impl Objects {
     }
 
     /// Notes the id of an upload, so that whoever discards the draft aborts it.
-    fn note(&self, draft: DraftId, object: &Place, upload: &str) -> io::Result<()> {
+    fn note(&self, draft: DraftId, object: &Place, upload: &str) -> io::Result<Place> {
         let path = object.to_string().split_off(self.layout.out.parent().to_string().len() + 1);
         let note = self.layout.draft(draft).join(UPLOADS).join(&nonce());
-        self.bucket.put(&note, serde_json::to_vec(&(path, upload))?.into(), None).map(drop)
+        self.bucket.put(&note, serde_json::to_vec(&(path, upload))?.into(), None).map(|_| note)
     }
 
     fn abort_noted(&self, note: &Place) -> io::Result<()> {
+        if self.spent_notes.lock().unwrap().contains(&note.to_string()) {
+            return Ok(());
+        }
         let noted = self.read(note)?.and_then(|note| serde_json::from_slice::<(String, String)>(&note).ok());
         noted.map_or(Ok(()), |(path, upload)| self.bucket.abort(&self.layout.out.parent().join(&path), &upload))
     }

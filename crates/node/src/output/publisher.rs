@@ -301,9 +301,10 @@ impl Attempt<'_> {
     }
 
     /// Waits until another machine sees the commit. If none can read the log any longer, it has to do that one saw the
-    /// folder when the claim was made there.
+    /// folder when the claim was made there. All machines see the same object store, which needs no witness.
     async fn await_witness(&self, reservation: &Reservation) -> Result<(), Fault> {
-        let Some(claims) = &reservation.claims else { return Ok(()) };
+        let is_in_a_store = self.to.paths().all(seamline_job::is_url);
+        let Some(claims) = reservation.claims.as_ref().filter(|_| !is_in_a_store) else { return Ok(()) };
         loop {
             let testimony = self.service.testimony_on(&self.to, claims, |standing| *standing == Standing::Published);
             let Testimony::Unconfirmed(answers) = testimony.await? else { return Ok(()) };

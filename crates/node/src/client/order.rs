@@ -73,8 +73,8 @@ impl Client {
         if is_sent_first {
             order.send(Ok(()), |_| ())?;
         }
-        if output.is_some() {
-            order.request.output = output;
+        order.request.output = output;
+        if order.request.output.is_some() && order.transfer.is_some() {
             self.check_writable(&order.request)?;
         }
         Ok(order)
@@ -177,7 +177,19 @@ impl Order<'_> {
 
     /// Says what the job would need.
     pub fn estimate(&self) -> Result<EstimateView, Error> {
-        self.client.estimate(&self.request)
+        self.client.estimate(&self.request).map_err(|error| self.blame_output(error))
+    }
+
+    /// An output is checked by itself only before an upload. Otherwise the request has that done, and its error does not
+    /// say whether the input or the output is at fault.
+    fn blame_output(&self, error: Error) -> Error {
+        let is_unchecked = self.request.output.is_some() && self.transfer.is_none();
+        match error {
+            Error::Unreadable(_) | Error::Invalid(_) if is_unchecked => {
+                self.client.check_writable(&self.request).err().unwrap_or(error)
+            }
+            error => error,
+        }
     }
 
     /// Gives the refusal that the job would get, if any.
@@ -213,7 +225,7 @@ impl Order<'_> {
                     self.send_manifest()?;
                 }
                 (Err(Error::NotFound(_)), None) if !self.manifest.is_empty() => self.send_manifest()?,
-                (outcome, _) => return outcome,
+                (outcome, _) => return outcome.map_err(|error| self.blame_output(error)),
             }
         }
         self.client.submit(&self.request)

@@ -133,17 +133,21 @@ impl Publisher {
     /// It goes on until it is ended, since the leader may have missed its last word.
     async fn hold(self: Arc<Self>, job: JobId, lease: Lease) {
         let _logged = Logged::begin(job);
+        let mut published = None;
         loop {
-            if let Err(error) = self.attempt(job, &lease).await {
+            if let Err(error) = self.attempt(job, &lease, &mut published).await {
                 tracing::info!(%job, %error, "publishing is put off");
             }
             sleep(RETRY_AFTER).await;
         }
     }
 
-    /// It fails only if the cluster does not answer.
-    async fn attempt(&self, job: JobId, lease: &Lease) -> Result<(), Error> {
+    /// It fails only if the cluster does not answer. Once it has `published` the files, it needs their storage no more.
+    async fn attempt(&self, job: JobId, lease: &Lease, published: &mut Option<Publication>) -> Result<(), Error> {
         let Publisher { service, token, .. } = self;
+        if let Some(published) = published {
+            return service.record(job, published.clone()).await.map(drop);
+        }
         let status = service.status_as_saved(job).await?;
         let (Some(to), Some((_, publication)), true) = (destination(&status), status.output.clone(), status.confirmed)
         else {
@@ -158,6 +162,7 @@ impl Publisher {
             outcome = self.in_turn(&attempt, &publication) => outcome,
             never = attempt.keep_reporting() => never,
         };
+        *published = outcome.as_ref().ok().filter(|it| matches!(it, Publication::Published(_))).cloned();
         attempt.conclude(outcome, &publication).await
     }
 

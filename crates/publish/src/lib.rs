@@ -66,7 +66,7 @@ pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
 pub use patching::Pack;
 pub use placing::Receipts;
-pub use seamline_store::hedge_writes;
+pub use seamline_store::hedge_requests;
 pub use state::{Area, Author, Folder, Position, Version};
 pub use versions::{Kept, Listed};
 

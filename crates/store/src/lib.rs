@@ -18,4 +18,4 @@ mod wire;
 
 pub use place::*;
 pub use threads::{side_by_side, together};
-pub use wire::hedge_writes;
+pub use wire::hedge_requests;

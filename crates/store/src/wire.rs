@@ -29,7 +29,7 @@ const REDIRECTS_MAX: usize = 5;
 /// A request's body is handed to the connection in such pieces, each of which shows that it moves.
 const PIECE_BYTES: usize = 16 << 10;
 
-/// A write that has stood still for so long may be [hedged](hedge_writes), and no two are within that time.
+/// A write that has stood still for so long may be [hedged](hedge_requests), and no two are within that time.
 const HEDGE_AFTER: Duration = Duration::from_secs(8);
 
 /// When this process has last hedged a write, or was told to.
@@ -39,7 +39,7 @@ static LAST_HEDGE: Mutex<Option<Instant>> = Mutex::new(None);
 /// before that try would be given up. A slow store loses nothing by it, and gets hardly more requests.
 ///
 /// A whole cluster may be waiting for such a process, so its small requests are hedged as soon as they are late.
-pub fn hedge_writes() {
+pub fn hedge_requests() {
     LAST_HEDGE.lock().unwrap().get_or_insert_with(Instant::now);
 }
 

@@ -10,6 +10,7 @@ use crate::storage::{Fault, Note, Notes, Writing};
 
 /// Serves the node that has started this process. `limit_memory` is told the node's memory, before any input is read.
 pub fn serve_quarantine(limit_memory: fn(u64)) -> std::io::Result<()> {
+    seamline_publish::hedge_requests();
     crate::quarantine::serve(limit_memory, write)
 }
 

@@ -184,7 +184,6 @@ impl Input {
         let mut writer = self.piece.lock().unwrap_or_else(PoisonError::into_inner);
         match step {
             PieceStep::Begin(Json(piece)) => {
-                seamline_publish::hedge_writes();
                 let painter =
                     self.spec().and_then(|spec| Painter::new(&spec, false, || unreachable!("it paints nothing")));
                 *writer = Some(painter.map_err(Error::from)?.piece_writer(&piece)?()?);

@@ -136,7 +136,6 @@ impl From<OutputError> for Fault {
 
 impl Call {
     pub fn carry_out(self, write: Write, notes: Notes, blobs: Arc<dyn Blobs>) -> Result<Value, Fault> {
-        seamline_publish::hedge_writes();
         Ok(match self {
             Call::Positions(to) => json!(to.positions()?),
             Call::Check(order) => json!(order.to.check(&order.writer()?, &order.task, &order.model)?),

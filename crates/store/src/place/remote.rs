@@ -122,7 +122,7 @@ impl Remote {
         Ok(runtime()?.spawn(PULSE.scope(Pulse::current(), task)).abort_handle())
     }
 
-    /// Makes a small request. A process that [others wait for](crate::hedge_writes) makes it again if it is late.
+    /// Makes a small request. A process that [others wait for](crate::hedge_requests) makes it again if it is late.
     pub async fn promptly<T, F>(&self, request: impl Fn() -> F) -> object_store::Result<T>
     where
         F: Future<Output = object_store::Result<T>>,

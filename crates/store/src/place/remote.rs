@@ -283,3 +283,31 @@ pub(super) fn explain(error: object_store::Error) -> io::Error {
         _ => io::Error::other(text),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_second_try_may_tell_that_an_object_is_absent() {
+        crate::hedge_requests();
+        let remote = Remote { store: Arc::new(InMemory::new()), key: "absent".into(), site: "s3://late".into() };
+        let tries = Cell::new(0);
+        let look = || async {
+            let is_slow = tries.replace(tries.get() + 1) == 1;
+            sleep(Duration::from_millis(if is_slow { 2000 } else { 100 })).await;
+            remote.store.head(&remote.key).await
+        };
+        let began = Instant::now();
+        for _ in 0..2 {
+            assert!(matches!(remote.promptly(look).await, Err(object_store::Error::NotFound { .. })));
+        }
+        assert_eq!((tries.get(), began.elapsed()), (3, Duration::from_millis(500)));
+    }
+}

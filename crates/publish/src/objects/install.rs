@@ -7,7 +7,6 @@
 //! The same bytes may get the same tag again. So small parts are [signed](crate::storage::Storage::sign), and the others
 //! are moved out of a draft that is discarded before the next commit.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read};
 
@@ -322,17 +321,14 @@ impl Installer<'_> {
         // Not every store that heeds the condition of a put heeds that of an upload.
         let is_as_expected = || Ok::<_, io::Error>(bucket.head(target)?.map(|it| it.tag).as_deref() == expected);
         let is_due = || both(self.objects.width(), is_wanted, self.is_pending).map(|answers| answers == (true, true));
-        let note = Cell::new(None);
         let watch = |upload: Upload| match upload {
-            Upload::Begun(id) => self.objects.note(self.version.draft, target, id).map(|place| note.set(Some(place))),
+            Upload::Begun(id) => self.objects.note(self.version.draft, target, id),
             Upload::Sent if is_due()? && is_as_expected()? => Ok(()),
             Upload::Sent => Err(ErrorKind::Interrupted.into()),
         };
         if content.1 > WHOLE_BYTES_MAX && !is_as_expected()? {
             return Ok(None);
         }
-        let tag = unless_unconfirmed(bucket.upload(target, content, expected, &watch))?;
-        self.objects.spent_notes.lock().unwrap().extend(note.take().filter(|_| tag.is_some()).map(|it| it.to_string()));
-        Ok(tag)
+        unless_unconfirmed(bucket.upload(target, content, expected, &watch))
     }
 }

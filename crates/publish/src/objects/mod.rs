@@ -58,8 +58,6 @@ pub(crate) struct Objects {
     conditions: OnceLock<Conditions>,
     /// Held while those are being tried.
     probing: Mutex<()>,
-    /// The URLs of the notes whose uploads this process has completed.
-    spent_notes: Mutex<BTreeSet<String>>,
     copies_by_uploads: OnceLock<bool>,
     /// The tags of the objects that have turned out to be tombstones.
     tombstones: Mutex<BTreeSet<String>>,
@@ -93,7 +91,6 @@ impl Objects {
             bucket,
             conditions: OnceLock::new(),
             probing: Mutex::default(),
-            spent_notes: Mutex::default(),
             copies_by_uploads: OnceLock::new(),
             tombstones: Mutex::default(),
             copied: Mutex::default(),
@@ -216,7 +213,7 @@ impl Objects {
             return put(&*self.bucket, part, whole.into(), None).map(drop);
         }
         let watch = |upload: Upload| match upload {
-            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id).map(drop),
+            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
             _ => Ok(()),
         };
         match self.bucket.upload(part, (content, size), None, &watch) {
@@ -227,16 +224,13 @@ impl Objects {
     }
 
     /// Notes the id of an upload, so that whoever discards the draft aborts it.
-    fn note(&self, draft: DraftId, object: &Place, upload: &str) -> io::Result<Place> {
+    fn note(&self, draft: DraftId, object: &Place, upload: &str) -> io::Result<()> {
         let path = object.to_string().split_off(self.layout.out.parent().to_string().len() + 1);
         let note = self.layout.draft(draft).join(UPLOADS).join(&nonce());
-        self.bucket.put(&note, serde_json::to_vec(&(path, upload))?.into(), None).map(|_| note)
+        self.bucket.put(&note, serde_json::to_vec(&(path, upload))?.into(), None).map(drop)
     }
 
     fn abort_noted(&self, note: &Place) -> io::Result<()> {
-        if self.spent_notes.lock().unwrap().contains(&note.to_string()) {
-            return Ok(());
-        }
         let noted = self.read(note)?.and_then(|note| serde_json::from_slice::<(String, String)>(&note).ok());
         noted.map_or(Ok(()), |(path, upload)| self.bucket.abort(&self.layout.out.parent().join(&path), &upload))
     }

@@ -521,7 +521,11 @@ impl Draft {
     fn look_at_out(&self, state: &State) -> io::Result<(Files, Placed)> {
         let found = self.log.storage.map(self.log.place(), Detail::Sizes)?;
         let receipts = self.receipts.lock().unwrap().chunks.clone();
-        self.log.placed(state, &found, Some((self.id(), &receipts))).map(|placed| (found, placed))
+        let placed = self.log.placed(state, &found, Some((self.id(), &receipts)))?;
+        // So no signature is read twice.
+        let recognised = placed.own.iter().map(|(part, suffix)| (part.clone(), found[suffix].clone()));
+        self.receipts.lock().unwrap().chunks.extend(recognised);
+        Ok((found, placed))
     }
 
     /// Takes a nameless file on OUT's disk as the version's only part. If the claim has ended, the commit will say how.

@@ -1,5 +1,8 @@
 //! Finds the files under a folder. A store gives a thousand at a time, each page after the last, so a long listing is
 //! cut into ranges of names that are listed side by side.
+//!
+//! A page is asked for by the last key before it, where that works. MinIO's token names a cache on one of its machines, and
+//! a request with it may hang however often it is repeated.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -53,7 +56,15 @@ struct KeyRange {
     arrivals: mpsc::Sender<Arrival>,
 }
 
-type Arrival = (KeyRange, object_store::Result<PaginatedListResult>);
+/// How a page of a range is asked for.
+enum Position {
+    Start,
+    Token(String),
+    /// After this key. The token is for a store that turns out not to heed that.
+    Key(String, String),
+}
+
+type Arrival = (KeyRange, Position, object_store::Result<PaginatedListResult>);
 
 struct Listing<'a, E> {
     remote: &'a Remote,
@@ -201,7 +212,7 @@ impl Remote {
         let may_cut = self.lists_in_order();
         let bounds = names.filter(|_| may_cut).map(|names| names.map(|name| self.folder() + &name));
         let (after, last) = bounds.map(|[first, last]| (just_before(first), last)).unzip();
-        listing.ask(KeyRange { after, last, may_cut, is_sorted: true, arrivals: sender }, None)?;
+        listing.ask(KeyRange { after, last, may_cut, is_sorted: true, arrivals: sender }, Position::Start)?;
         std::thread::scope(|scope| listing.work(scope));
         match listing.failure.into_inner().unwrap() {
             Some(failure) => failure.map(Err),
@@ -231,8 +242,8 @@ impl<E: Send> Listing<'_, E> {
     /// Takes pages as they arrive, until no more are on their way.
     fn work<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) {
         loop {
-            let Ok((range, page)) = self.arrivals.lock().unwrap().recv() else { return };
-            let taken = page.map_err(explain).and_then(|page| self.take(scope, range, page));
+            let Ok((range, position, page)) = self.arrivals.lock().unwrap().recv() else { return };
+            let taken = page.map_err(explain).and_then(|page| self.take(scope, range, position, page));
             if let Some(failure) = taken.map(Result::err).transpose() {
                 self.failure.lock().unwrap().get_or_insert(failure);
             }
@@ -244,10 +255,16 @@ impl<E: Send> Listing<'_, E> {
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         mut range: KeyRange,
+        position: Position,
         PaginatedListResult { result, page_token }: PaginatedListResult,
     ) -> io::Result<Result<(), E>> {
         if self.failure.lock().unwrap().is_some() {
             return Ok(Ok(()));
+        }
+        if let Position::Key(key, token) = position
+            && result.objects.iter().any(|file| file.location.as_ref() <= key.as_str())
+        {
+            return self.ask(KeyRange { may_cut: false, ..range }, Position::Token(token)).map(Ok);
         }
         self.folders.lock().unwrap().extend(result.common_prefixes);
         let mut objects = result.objects;
@@ -257,18 +274,22 @@ impl<E: Send> Listing<'_, E> {
         let page_token = page_token.filter(|_| !(range.is_sorted && objects.last().is_some_and(is_beyond)));
         range.may_cut &= range.is_sorted && objects.iter().all(is_after);
         objects.retain(|file| is_after(file) && !is_beyond(file));
-        if page_token.is_none() {
+        let Some(token) = page_token else {
             self.ranges.fetch_sub(1, SeqCst);
             return Ok((self.visit)(objects));
-        }
+        };
         if range.may_cut && objects.len() >= TELLING_NAMES_MIN {
             let [first, last] = [0, objects.len() - 1].map(|place| objects[place].location.as_ref());
-            for cut in cuts(first, last, self.prefix.len()) {
+            let mut cuts = cuts(first, last, self.prefix.len());
+            if cuts.is_empty() && range.last.is_none() {
+                cuts = fine_cuts(first, last);
+            }
+            for cut in cuts {
                 if self.ranges.load(SeqCst) >= self.ranges_wanted {
                     break;
                 } else if range.last.as_ref().is_none_or(|last| cut < *last) {
                     let last = range.last.replace(cut.clone());
-                    self.ask(KeyRange { after: Some(cut), last, ..range.clone() }, None)?;
+                    self.ask(KeyRange { after: Some(cut), last, ..range.clone() }, Position::Start)?;
                     if self.ranges.load(SeqCst) / RANGES_FOR_A_THREAD > self.helpers.load(SeqCst) {
                         self.helpers.fetch_add(1, SeqCst);
                         scope.spawn(|| self.context.during(|| self.work(scope)));
@@ -276,17 +297,25 @@ impl<E: Send> Listing<'_, E> {
                 }
             }
         }
-        self.ask(range, page_token)?;
+        let next = match objects.last().filter(|_| range.may_cut && self.is_recursive) {
+            Some(last) => Position::Key(last.location.to_string(), token),
+            None => Position::Token(token),
+        };
+        self.ask(range, next)?;
         Ok((self.visit)(objects))
     }
 
-    /// Asks for a page of a range. Without a token it is the first.
-    fn ask(&self, range: KeyRange, page_token: Option<String>) -> io::Result<()> {
-        self.ranges.fetch_add(page_token.is_none().into(), SeqCst);
+    /// Asks for a page of a range.
+    fn ask(&self, range: KeyRange, position: Position) -> io::Result<()> {
+        self.ranges.fetch_add(matches!(position, Position::Start).into(), SeqCst);
         let (store, prefix) =
             (connect_for_pages(&self.remote.site)?, Some(self.prefix.clone()).filter(|it| !it.is_empty()));
         let delimiter = (!self.is_recursive).then_some("/".into());
-        let offset = range.after.clone().filter(|_| page_token.is_none());
+        let (offset, page_token) = match &position {
+            Position::Start => (range.after.clone(), None),
+            Position::Token(token) => (None, Some(token.clone())),
+            Position::Key(key, _) => (Some(key.clone()), None),
+        };
         let options = PaginatedListOptions { offset, page_token, delimiter, ..PaginatedListOptions::default() };
         let request = |remote: Remote| async move {
             let page = || async {
@@ -296,7 +325,7 @@ impl<E: Send> Listing<'_, E> {
                 Ok(page)
             };
             let page = remote.promptly(page).await;
-            Ok(range.arrivals.clone().send((range, page)).is_ok())
+            Ok(range.arrivals.clone().send((range, position, page)).is_ok())
         };
         self.remote.start(request).map(drop)
     }
@@ -313,13 +342,28 @@ fn just_before(mut key: String) -> String {
 fn cuts(first: &str, last: &str, fixed: usize) -> Vec<String> {
     /// A digit further from where the names differ belongs to the name of a folder.
     const DIGITS: usize = 6;
-    let shared = first.bytes().zip(last.bytes()).take_while(|(a, b)| a == b).count();
+    let shared = shared_bytes(first, last);
     let is_digit = |&place: &usize| last.as_bytes()[place].is_ascii_digit();
     let places = (shared.saturating_sub(DIGITS).max(fixed)..shared).filter(is_digit);
-    let greater = |place: usize| {
-        (last.as_bytes()[place] + 1..=b'9').rev().map(move |it| format!("{}{}", &last[..place], char::from(it)))
-    };
-    places.flat_map(greater).collect()
+    places.flat_map(|place| counted_up(last, place)).collect()
+}
+
+/// The same by the first digit in which the names differ. There may be less than a page between two.
+fn fine_cuts(first: &str, last: &str) -> Vec<String> {
+    let place = shared_bytes(first, last);
+    let has_digit = |name: &str| name.as_bytes().get(place).is_some_and(u8::is_ascii_digit);
+    // A page that spans many digits leaves few pages to follow.
+    let is_narrow = has_digit(first) && has_digit(last) && last.as_bytes()[place] - first.as_bytes()[place] <= 2;
+    if is_narrow { counted_up(last, place).collect() } else { Vec::new() }
+}
+
+fn shared_bytes(first: &str, last: &str) -> usize {
+    first.bytes().zip(last.bytes()).take_while(|(a, b)| a == b).count()
+}
+
+/// The beginnings of a name with each greater digit in one place, the greatest first.
+fn counted_up(name: &str, place: usize) -> impl Iterator<Item = String> {
+    (name.as_bytes()[place] + 1..=b'9').rev().map(move |digit| format!("{}{}", &name[..place], char::from(digit)))
 }
 
 #[cfg(test)]
@@ -331,5 +375,7 @@ mod tests {
         let found = cuts("a7/0.78.0", "a7/0.78.999", 3);
         assert_eq!(found[..2], ["a7/9", "a7/8"]);
         assert_eq!(found[9..], ["a7/0.9", "a7/0.8", "a7/0.79"]);
+        assert_eq!(fine_cuts("a/6.0", "a/7.9"), ["a/9", "a/8"]);
+        assert!(fine_cuts("a/0.0", "a/5.9").is_empty() && fine_cuts("a/.zarray", "a/0.9").is_empty());
     }
 }

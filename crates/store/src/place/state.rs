@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -84,7 +85,13 @@ impl StateFolder {
     pub fn list(&self, folder: &str) -> io::Result<Vec<(String, Duration)>> {
         let remote = self.remote(folder)?;
         let prefix = format!("{}/", remote.key);
-        let objects: Vec<ObjectMeta> = remote.run(|it| it.store.list(Some(&it.key)).try_collect())?;
+        let objects = Mutex::new(Vec::new());
+        remote.list("", true, &|mut page| {
+            objects.lock().unwrap().append(&mut page);
+            Ok::<_, io::Error>(())
+        })??;
+        let mut objects = objects.into_inner().unwrap();
+        objects.sort_unstable_by(|a, b| a.location.as_ref().cmp(b.location.as_ref()));
         let named = |object: &ObjectMeta| {
             let name = object.location.as_ref().strip_prefix(&prefix)?;
             Some((name.to_owned(), Duration::from_nanos(modified(object).max(0) as u64)))

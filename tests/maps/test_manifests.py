@@ -11,7 +11,7 @@ import zarr
 import jobs
 import rasters
 import stores
-from bucket import Bucket
+from bucket import Bucket, error
 from writers import run, succeed
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -56,6 +56,19 @@ def test_each_chunk_is_asked_for_once_and_an_absent_one_never(survey, bucket, tm
         "a.zarr/",
         *(f"a.zarr/0.{row}." for row in range(32, 72)),
     }
+
+
+@pytest.mark.parametrize("habit", ["fails with a token", "ignores start-after"])
+def test_a_long_listing_needs_only_one_way_to_its_next_page(survey, bucket: Bucket, tmp_path, habit: str) -> None:
+    def meddle(request):
+        if habit == "ignores start-after":
+            request.query.pop("start-after", None)
+        elif "continuation-token" in request.query:
+            return error(403, "AccessDenied")
+
+    bucket.meddle = meddle
+    succeed("label", "s3://bucket/a.zarr", *BYTES, "--threads", 2, "-o", tmp_path / "map.npy", env=bucket.env)
+    assert (np.load(tmp_path / "map.npy") == survey[1]).all()
 
 
 def test_a_dry_run_foretells_a_request_for_each_chunk(bucket):

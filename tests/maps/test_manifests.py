@@ -1,6 +1,7 @@
 """A raster of many files is pinned once, only where the job reads it, and where it has no data it costs nothing."""
 
 import collections
+import re
 import uuid
 
 import numpy as np
@@ -58,6 +59,9 @@ def test_each_chunk_is_asked_for_once_and_an_absent_one_never(survey, bucket, tm
     }
 
 
+ENTRY = b"<Contents>.*?</Contents>"
+
+
 @pytest.mark.parametrize("habit", ["fails with a token", "ignores start-after"])
 def test_a_long_listing_needs_only_one_way_to_its_next_page(survey, bucket: Bucket, tmp_path, habit: str) -> None:
     def meddle(request):
@@ -65,6 +69,11 @@ def test_a_long_listing_needs_only_one_way_to_its_next_page(survey, bucket: Buck
             request.query.pop("start-after", None)
         elif "continuation-token" in request.query:
             return error(403, "AccessDenied")
+        if "list-type" in request.query:
+            # The bucket sorts a page by its markup, and S3 by its keys.
+            status, headers, page = bucket.answer(request)
+            entries = iter(sorted(re.findall(ENTRY, page), key=lambda entry: entry.partition(b"</Key>")[0]))
+            return status, headers, re.sub(ENTRY, lambda _: next(entries), page)
 
     bucket.meddle = meddle
     succeed("label", "s3://bucket/a.zarr", *BYTES, "--threads", 2, "-o", tmp_path / "map.npy", env=bucket.env)

@@ -1,20 +1,10 @@
-// What the page can do besides looking: log in, cancel a job, and download labels.
+// What the page can do besides looking: cancel a job, and download labels.
 
-import { LOGIN_KEY, login, ownPage, request } from "./api.js";
+import { download, ownPage, request } from "./api.js";
 import { element, hasEnded, hasMap } from "./tables.js";
 
 // The file is not compressed, and the browser holds all of it.
 const DOWNLOAD_PIXELS_MAX = 8192 * 8192;
-
-export async function logIn(token) {
-  const response = await request("session", { method: "POST", headers: { Authorization: `Bearer ${token}` } });
-  localStorage.setItem(LOGIN_KEY, await response.text());
-}
-
-export async function logOut() {
-  await request("session", { method: "DELETE" });
-  localStorage.removeItem(LOGIN_KEY);
-}
 
 export class Actions {
   #job = null;
@@ -29,9 +19,7 @@ export class Actions {
     atlas.map.on("zoomstart", () => (parts.outcome.textContent = ""));
   }
 
-  show(job, me) {
-    // Another user may have logged in at another port since, with the same cookie.
-    const { name, role } = login().name === me.name ? login() : {};
+  show(job, { name, role }) {
     const mayCancel = !hasEnded(job) && (role === "operator" || (role === "user" && name === job.user));
     if (job.job !== this.#job?.job) this.parts.outcome.textContent = "";
     if (job.job !== this.#job?.job || !mayCancel) this.#askToConfirm(false);
@@ -61,13 +49,27 @@ export class Actions {
   async #download() {
     const { job, name } = this.#job;
     const { top, left, height, width } = this.atlas.windowInView();
+    const { date } = this.atlas;
+    if (height <= 0 || width <= 0) throw new Error("No part of the map is in view.");
     if (height * width > DOWNLOAD_PIXELS_MAX) {
-      throw new Error(`Zoom in to 64 megapixels or less, or get the whole map with: seamline fetch ${job} -o labels.tif`);
+      const command = `seamline fetch ${job} --cluster https://${location.host} --token-file FILE -o ${date ? "'{date}.tif'" : "labels.tif"}`;
+      throw new Error(`Zoom in to 64 megapixels or less, or get the whole map with: ${command}`);
     }
-    const response = await request(`jobs/${job}/map.tif?window=${top},${left},${height}x${width}`);
-    const href = URL.createObjectURL(await response.blob());
-    const download = `${name ?? job}-round-${response.headers.get("Seamline-Round")}-at-${top}-${left}.tif`;
-    element("a", { href, download }).click();
-    URL.revokeObjectURL(href);
+    const button = this.parts.download;
+    const words = button.textContent;
+    const showShare = (share) => (button.textContent = `Downloading: ${Math.floor(100 * share)}%`);
+    button.disabled = true;
+    showShare(0);
+    try {
+      const query = new URLSearchParams({ window: `${top},${left},${height}x${width}`, gzip: true, ...(date && { date }) });
+      const { blob, headers } = await download(`jobs/${job}/map.tif?${query}`, showShare);
+      const href = URL.createObjectURL(blob);
+      const parts = [name ?? job, date, "round", headers.get("Seamline-Round"), "at", `${top}-${left}`];
+      element("a", { href, download: `${parts.filter(Boolean).join("-")}.tif` }).click();
+      URL.revokeObjectURL(href);
+    } finally {
+      button.disabled = false;
+      button.textContent = words;
+    }
   }
 }

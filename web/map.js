@@ -21,13 +21,16 @@ function gapColour(shade) {
 }
 
 // Among 256 classes every byte is one, so only its place tells that a dot lies outside the grid.
-async function sketch(path, colourOf, { rows, columns }, nothing) {
+function coloured(dots, colourOf, { rows, columns }, nothing) {
   const image = new ImageData(SIDE, SIDE);
-  new Uint8Array(await (await request(path)).arrayBuffer()).forEach((value, dot) => {
+  dots.forEach((value, dot) => {
     if (value !== nothing && Math.floor(dot / SIDE) < rows && dot % SIDE < columns) image.data.set([...colourOf(value), 255], 4 * dot);
   });
   return image;
 }
+
+// Such as "EPSG:32617", or the name that well-known text begins with.
+const nameOfCrs = (crs) => crs.match(/^\w+\["([^"]*)"/)?.[1] ?? crs;
 
 async function photograph(path) {
   const response = await request(path, { headers: ownPage() });
@@ -43,7 +46,7 @@ const Sketches = L.GridLayer.extend({
     const step = 2 ** -z;
     const paint = async () => {
       const [top, left] = [y * SIDE * step, x * SIDE * step];
-      const image = await this.options.picture(`top=${top}&left=${left}&step=${step}`, { top, left, step });
+      const image = await this.options.picture(`top=${top}&left=${left}&step=${step}`, { top, left, step }, canvas);
       canvas.getContext("2d").putImageData(image, 0, 0);
     };
     paint().then(() => done(null, canvas), (error) => done(error, canvas));
@@ -58,6 +61,10 @@ export class Atlas {
   #guide = null;
   #shown = {};
   #isBusy = false;
+  // The row and the column under the pointer.
+  #pointer = null;
+  // For each canvas of the latest labels, its dots and where they lie.
+  #sketches = new Map();
 
   constructor(parts) {
     this.parts = parts;
@@ -66,29 +73,59 @@ export class Atlas {
     parts.guide.onchange = () => this.#showGuide();
     parts.opacity.oninput = () => this.#fadeLabels();
     this.map.on("zoomend", () => this.#fadeLabels());
-    this.map.on("mousemove click", ({ latlng }) => this.#showPlace(-latlng.lat, latlng.lng));
+    this.map.on("mousemove click", ({ latlng }) => {
+      this.#pointer = [-latlng.lat, latlng.lng];
+      this.#showPlace();
+    });
+    parts.date.onchange = () => {
+      this.#showGuide();
+      this.#show(this.#shown);
+      this.#showAddress();
+    };
     parts.address.onfocus = () => parts.address.select();
   }
 
-  #showPlace(row, column) {
-    const { transform, height, width } = this.#shown;
+  // The name of the date on show, if the job is a series.
+  get date() {
+    return this.parts.date.value || null;
+  }
+
+  // The class that is painted there, from the closest sketch that has come.
+  #classAt(row, column) {
+    const covers = ({ top, left, step }) => [row - top, column - left].every((offset) => offset >= 0 && offset < SIDE * step);
+    const [closest] = [...this.#sketches.values()].filter(covers).sort((a, b) => a.step - b.step);
+    if (!closest) return "";
+    const { dots, top, left, step } = closest;
+    const label = dots[Math.floor((row - top) / step) * SIDE + Math.floor((column - left) / step)];
+    return this.#shown.classes[label]?.name ?? "No data";
+  }
+
+  #showPlace() {
+    const [row, column] = this.#pointer ?? [];
+    const { transform, crs, height, width } = this.#shown;
     const lines = [`Row ${number(Math.floor(row))}`, `Column ${number(Math.floor(column))}`];
     if (transform) {
       const [x, a, b, y, d, e] = transform;
       const digits = Math.min(12, Math.max(0, Math.ceil(-Math.log10(Math.hypot(a, d))) + 1));
       lines.push(`x ${(x + a * column + b * row).toFixed(digits)}`, `y ${(y + d * column + e * row).toFixed(digits)}`);
+      lines.push(crs ? nameOfCrs(crs) : "No CRS");
     }
     const isInside = row >= 0 && row < height && column >= 0 && column < width;
-    this.parts.place.textContent = isInside ? lines.join("\n") : "";
+    this.parts.place.replaceChildren(...(isInside ? [element("b", {}, this.#classAt(row, column)), lines.join("\n")] : []));
+  }
+
+  #showAddress() {
+    const [{ address }, { job, state, goal }] = [this.parts, this.#job];
+    const href = new URL(`v1/jobs/${job}/map.tif${this.date ? `?date=${encodeURIComponent(this.date)}` : ""}`, location).href;
+    if (address.value !== href) address.value = href;
+    address.parentElement.hidden = !(state === "done" && goal === "label" && this.#shown.classes);
   }
 
   // Brings the labels up to date, unless they are still loading: a fast job must not starve them.
   async follow(job) {
-    if (job.job !== this.#job?.job) this.#open(job);
-    const { address } = this.parts;
-    const href = new URL(`v1/jobs/${job.job}/map.tif`, location).href;
-    if (address.value !== href) address.value = href;
-    address.parentElement.hidden = !(job.state === "done" && job.goal === "label");
+    if (job.job !== this.#job?.job || hasMap(job) !== hasMap(this.#job)) this.#open(job);
+    this.#job = job;
+    this.#showAddress();
     if (!hasMap(job) || job.saved_round === this.#shown.saved || this.#isBusy || this.#isLoading()) return;
     this.#isBusy = true;
     const best = await get(`jobs/${job.job}/map`).catch(() => null);
@@ -99,6 +136,7 @@ export class Atlas {
     this.#shown = { ...best, job: job.job, saved: job.saved_round };
     if (isFirst) this.#explain(best);
     if (isNew) this.#show(this.#shown);
+    this.#showAddress();
   }
 
   // Until a round is saved the tiles are all that there is to see. After that they are shown on request.
@@ -134,9 +172,12 @@ export class Atlas {
   }
 
   #open(job) {
-    const { atlas, legend, tileLegend, gap, gapScale, shown } = this.parts;
+    const { atlas, legend, tileLegend, gap, gapScale, shown, date } = this.parts;
     this.#job = job;
     this.#shown = { saved: 0 };
+    this.#pointer = null;
+    date.replaceChildren();
+    date.parentElement.hidden = true;
     this.#layers.splice(0).forEach((layer) => layer.remove());
     this.#tiles?.remove();
     this.#showGuide();
@@ -148,18 +189,28 @@ export class Atlas {
     gap.parentElement.hidden = gapScale.hidden = tileLegend.hidden = true;
     legend.replaceChildren();
     this.parts.place.textContent = "";
+    this.parts.place.hidden = true;
     shown.textContent = `${number(height)} × ${number(width)} pixels. Labels appear once a round is saved.`;
     // `setMinZoom` would start an animation, which ends at the last job's centre.
     this.map.options.minZoom = Math.min(0, Math.floor(Math.log2(SIDE / Math.max(height, width))));
     this.map.invalidateSize().fitBounds(bounds, { animate: false });
   }
 
-  #explain({ classes, goal }) {
-    const { legend, gap } = this.parts;
+  #explain({ classes, goal, dates }) {
+    const { legend, gap, date } = this.parts;
+    date.replaceChildren(...dates.map((name) => element("option", { value: name }, name)));
+    this.parts.place.hidden = false;
+    date.selectedIndex = dates.length - 1;
+    date.parentElement.hidden = !dates.length;
     gap.checked &&= goal === "label";
     gap.parentElement.hidden = goal !== "label";
     legend.replaceChildren(...classes.map(legendEntry));
     this.#showGuide();
+  }
+
+  // The last date is the default.
+  #dateInQuery() {
+    return this.date && this.date !== this.#shown.dates.at(-1) ? `&date=${encodeURIComponent(this.date)}` : "";
   }
 
   // The image is the same in every round, so it is loaded once.
@@ -170,8 +221,9 @@ export class Atlas {
     this.#guide?.remove();
     this.#guide = null;
     if (stepMax && guide.checked) {
+      const date = this.#dateInQuery();
       this.#guide = new Sketches({
-        picture: (part) => photograph(`jobs/${job}/guide?${part}`),
+        picture: (part) => photograph(`jobs/${job}/guide?${part}${date}`),
         bounds: [[0, 0], [-height, width]],
         minZoom: -Math.log2(stepMax),
         zIndex: 0,
@@ -192,11 +244,14 @@ export class Atlas {
 
   // The old layers stay until the new have loaded, so that the map does not blink.
   #show({ job, round, height, width, classes }) {
+    const [date, sketches] = [this.#dateInQuery(), new Map()];
     const layer = (name, colourOf, opacity) => {
       const nothing = name === "labels" && classes.length > NOTHING ? null : NOTHING;
-      const picture = (part, { top, left, step }) => {
-        const inside = { rows: (height - top) / step, columns: (width - left) / step };
-        return sketch(`jobs/${job}/rounds/${round}/sketch?layer=${name}&${part}`, colourOf, inside, nothing);
+      const picture = async (part, { top, left, step }, canvas) => {
+        const response = await request(`jobs/${job}/rounds/${round}/sketch?layer=${name}&${part}${date}`);
+        const dots = new Uint8Array(await response.arrayBuffer());
+        if (name === "labels" && canvas.isConnected) sketches.set(canvas, { dots, top, left, step });
+        return coloured(dots, colourOf, { rows: (height - top) / step, columns: (width - left) / step }, nothing);
       };
       return new Sketches({ picture, opacity, bounds: [[0, 0], [-height, width]] });
     };
@@ -204,6 +259,11 @@ export class Atlas {
     const gap = layer("gap", gapColour, 0.85);
     const old = this.#layers;
     this.#layers = this.parts.gap.checked ? [labels, gap] : [labels];
+    labels.on("tileunload", ({ tile }) => sketches.delete(tile));
+    labels.on("tileload", () => {
+      this.#sketches = sketches;
+      this.#showPlace();
+    });
     labels.once("load", () => old.forEach((layer) => layer.remove()));
     labels.once("remove", () => old.forEach((layer) => layer.remove()));
     labels.once("tileerror", () => (this.#shown.saved = this.#shown.round = null));

@@ -1,4 +1,4 @@
-// Jobs and machines in words. Users choose the names in them, so all of it is set as text and none as markup.
+// Jobs in words, and the makings of a table. Users choose the names in them, so all of it is set as text and none as markup.
 
 export function element(tag, properties = {}, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
@@ -13,30 +13,47 @@ export const percent = (gap) => (gap == null ? "–" : `${Number((100 * gap).toP
 
 export const number = (value) => value?.toLocaleString("en", { maximumFractionDigits: 4 }) ?? "–";
 
-function seconds(time) {
+export function seconds(time) {
   if (time < 100) return `${time.toFixed(time < 10 ? 2 : 0)} s`;
   return time < 6000 ? `${(time / 60).toFixed(1)} min` : `${(time / 3600).toFixed(1)} h`;
 }
 
-const date = (job) => new Date(1000 * job.submitted).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+export function coreTime(time) {
+  const [value, unit] = time < 3600 ? [time, "seconds"] : [time / 3600, "hours"];
+  return `${number(Number(value.toPrecision(3)))} core-${unit}`;
+}
 
-// From a job's submission to its last round, or to now if it has not ended.
-const elapsed = (job) => (hasEnded(job) ? job.seconds : Math.max(job.seconds, Date.now() / 1000 - job.submitted));
+const DATES = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+
+const date = (job) => DATES.format(1000 * job.submitted);
+
+// From a job's submission to its end, or to now if it has not ended.
+export const elapsed = (job) => Math.max(job.seconds, hasEnded(job) ? (job.ended_after_seconds ?? 0) : Date.now() / 1000 - job.submitted);
 
 // An update solves only a few tiles. Its settings have a labeling's as their `config`, beside its `plan`.
 const isUpdate = (job) => "config" in job.settings;
 
-export const hasMap = (job) => Boolean(job.grid) && !isUpdate(job);
+export const configOf = (job) => job.settings.config ?? job.settings;
+
+export const hasMap = (job) => Boolean(job.grid) && !isUpdate(job) && (job.saved_round > 0 || !hasEnded(job));
+
+function aboutUpdate(job) {
+  const { changed_pixels: pixels, extent } = job.done?.update ?? {};
+  const place = extent ? `, all in the window ${extent.top},${extent.left},${extent.height}x${extent.width}` : "";
+  const changes = pixels == null ? "" : ` Pixels with a new label: ${number(pixels)}${place}.`;
+  return `\nThis is an update, so its labels are only in the map that it updates.${changes}`;
+}
 
 export function about(job) {
   const { config, plan, ...others } = job.settings;
-  const settings = Object.entries(isUpdate(job) ? { ...others, ...config } : job.settings).map(([name, value]) => `${name} ${value}`);
+  const text = (value) => (typeof value === "object" ? JSON.stringify(value) : value);
+  const settings = Object.entries(isUpdate(job) ? { ...others, ...config } : job.settings).map(([name, value]) => `${name} ${text(value)}`);
   const shared = job.shared_with.length ? ` · shared with ${job.shared_with.join(", ").replace("*", "all users")}` : "";
-  const update = isUpdate(job) ? "\nThis is an update, so its labels are only in the map that it updates." : "";
+  const update = isUpdate(job) ? aboutUpdate(job) : "";
   return `${job.goal} ${job.model} · job ${job.job} of ${job.user}, ${date(job)}${shared}\n${settings.join(" · ")}${update}`;
 }
 
-function size(bytes) {
+export function size(bytes) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   return `${Number((bytes / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
@@ -44,14 +61,12 @@ function size(bytes) {
 // A job that is done goes by its ending, since only `converged` is a success. One that has its answer may still fail to publish it.
 const stateOf = (job) => (job.state === "done" && job.done ? job.done.status : job.state);
 
-const word = (state, tag = "span") => element(tag, { className: state }, state.replace("_", " "));
+export const word = (state, tag = "span") => element(tag, { className: state }, state.replace("_", " "));
 
-const cells = (...contents) => contents.map((content) => element("td", {}, ...[content].flat()));
-
-const share = (used, all) => [element("meter", { max: all, value: used }), `${size(used)} of ${size(all)}`];
+export const cells = (...contents) => contents.map((content) => element("td", {}, ...[content].flat()));
 
 // Rows that have not changed stay, so that a click or a selection survives the next poll.
-function fill(table, headings, rows) {
+export function fill(table, headings, rows) {
   const all = [element("tr", {}, ...headings.map((heading) => element("th", {}, heading))), ...rows];
   all.forEach((row, place) => {
     const old = table.children[place];
@@ -88,62 +103,32 @@ export function showJobs(table, jobs, chosen) {
   fill(table, ["Job", "Name and model", "User", "State", "Round", "Gap", "Time", "Submitted"], rows);
 }
 
-// Each node's last sample of its resources, with the cores that it kept busy since the one before.
-const samples = new Map();
-
-function withLoad(sample) {
-  const last = samples.get(sample.address);
-  const passed = sample.up_seconds - last?.up_seconds;
-  if (passed === 0) return last;
-  const busy = passed > 0 ? (sample.cpu_seconds - last.cpu_seconds) / passed : null;
-  samples.set(sample.address, { ...sample, busy });
-  return samples.get(sample.address);
-}
-
-const cores = (busy, threads) => [element("meter", { max: threads, value: busy }), `${busy.toFixed(1)} of ${threads}`];
-
-export function showMachines(table, nodes, usage, resources) {
-  const resourcesOf = new Map(resources.map((sample) => [sample.address, withLoad(sample)]));
-  const usageOf = new Map(usage.map((node) => [node.address, node]));
-  const rank = (node) => (!node.up ? 0 : usageOf.get(node.address)?.straggling ? 1 : node.leader ? 2 : 3);
-  const sorted = nodes.toSorted((a, b) => rank(a) - rank(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
-  const rows = sorted.map((node) => {
-    const used = usageOf.get(node.address);
-    const work = used && [used.shards, used.copies, size(used.memory_bytes), size(used.disk_bytes)];
-    const { busy, resident_bytes: resident } = resourcesOf.get(node.address) ?? {};
-    const real = [busy == null ? "" : cores(busy, node.threads), resident == null ? "" : share(resident, node.memory_bytes)];
-    const pace = used?.shards ? seconds(used.round_seconds) : "";
-    const state = word(["down", "straggling", "leader", "up"][rank(node)]);
-    return element("tr", { title: node.machine }, ...cells(node.name, state, ...real, ...(work ?? ["", "", "", ""]), pace, node.engine));
-  });
-  fill(table, ["Node", "State", "Cores busy", "Memory", "Shards", "Copies", "Set aside", "Disk", "A round", "Engine"], rows);
-}
-
-// The pace of the round under way, and the time that the rest of it would take at that pace.
-function paceFigures(job, { round, done, tilesPerSecond }) {
-  const pixelsPerTile = job.grid && (job.grid.shape.height * job.grid.shape.width) / job.tiles;
-  const rate = (value, unit) => `${number(Number(value.toPrecision(3)))} ${unit}/s`;
-  const throughput = job.grid ? rate((tilesPerSecond * pixelsPerTile) / 1e6, "Mpx") : rate(tilesPerSecond, "tiles");
+// What a job that is done has cost.
+function costFigures({ core_seconds: coreSeconds, requests }) {
   return [
-    ["Throughput", element("b", {}, throughput)],
-    [`Left of round ${round}`, element("b", {}, `about ${seconds((job.tiles - done) / tilesPerSecond)}`)],
+    coreSeconds && ["Solving", coreTime(coreSeconds)],
+    requests && ["Requests to stores", `${number(requests.reads)} reads, ${number(requests.writes)} writes`],
   ];
 }
 
-export function showFigures(box, job, progress) {
+export function showFigures(box, job, forecast) {
   const solved = job.done ?? job.report ?? {};
   const report = ofMap(solved);
   const figures = [
     ["State", word(stateOf(job), "b")],
-    ["Elapsed", element("b", {}, seconds(elapsed(job)))],
-    ["Saved round", element("b", {}, job.saved_round)],
-    job.state === "running" && ["Next round", element("b", {}, `${Math.floor(100 * job.progress)}%`)],
-    ...(progress?.tilesPerSecond ? paceFigures(job, progress) : []),
-    "gap" in report && ["Proven gap", element("b", {}, percent(report.gap))],
-    "written_gap" in solved && ["Before merging", element("b", {}, percent(solved.gap))],
+    ["Elapsed", seconds(elapsed(job))],
+    ["Saved round", job.saved_round],
+    job.state === "running" && ["Next round", `${Math.floor(100 * job.progress)}%`],
+    job.state === "publishing" && job.output && ["Written", `${Math.round(100 * job.output.progress)}%`],
+    "gap" in report && ["Proven gap", percent(report.gap)],
+    "written_gap" in solved && ["Before merging", percent(solved.gap)],
     ...Object.entries({ score: "Score", bound: "Bound", objective: "Objective", log_z_bound: "Bound on log Z" })
       .filter(([key]) => key in report)
-      .map(([key, name]) => [name, element("b", {}, number(report[key]))]),
+      .map(([key, name]) => [name, number(report[key])]),
+    ...costFigures(job.done?.stats ?? {}),
+    ...forecast,
   ];
-  box.replaceChildren(...figures.filter(Boolean).map((figure) => element("div", {}, ...figure)));
+  const figure = ([name, value, remark]) =>
+    element("div", {}, name, value instanceof Node ? value : element("b", {}, value, ...(remark ? [element("small", {}, remark)] : [])));
+  box.replaceChildren(...figures.filter(Boolean).map(figure));
 }

@@ -38,6 +38,8 @@ pub struct Sketch {
     is_ranked: bool,
     tiling: Tiling,
     layer: Layer,
+    /// The place of a date in a series. Without one, a series shows its last.
+    date: Option<usize>,
     /// The row of the grid that each row of dots shows, for as many as lie inside it; and likewise the columns.
     places: [Vec<u64>; 2],
     dots: Vec<u8>,
@@ -59,6 +61,7 @@ impl Sketch {
             is_ranked,
             tiling,
             layer,
+            date: None,
             places: Default::default(),
             dots: vec![NO_CLASS; SIDE * SIDE],
         };
@@ -72,6 +75,11 @@ impl Sketch {
             inside.map(|dot| place(dot / square * square + square / 2).min(ends[axis] - 1)).collect()
         });
         Some(sketch)
+    }
+
+    /// The same sketch of one date of a series, if a date is given.
+    pub fn on_date(self, date: Option<usize>) -> Sketch {
+        Sketch { date, ..self }
     }
 
     /// The GeoTIFF of a window of a grid's labeling whose blocks are sketches. `report` is the event that it belongs to.
@@ -129,7 +137,10 @@ impl Sketch {
         match self.layer {
             Layer::Gap if map.dates.is_some() => Some(vec![shade(seamline_series::decode_gap(output)?); tile.area()]),
             Layer::Gap => Some(vec![shade(seamline_grid_labeling::decode_gap(output)?); tile.area()]),
-            Layer::Labels if self.is_labeling => map.decode_labels(output, tile),
+            Layer::Labels if self.is_labeling => match self.date {
+                Some(date) => map.decode_date(output, tile, date),
+                None => map.decode_labels(output, tile),
+            },
             Layer::Labels => {
                 let first = |values: &[f32]| if values[0].is_nan() { NO_CLASS } else { values[0] as u8 };
                 let label = |values: &[f32]| if self.is_ranked { first(values) } else { likeliest(values) };

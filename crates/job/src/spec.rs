@@ -101,6 +101,11 @@ impl Source {
         }
     }
 
+    /// The same, or that of the date at this place in a series.
+    pub fn backdrop_on(&self, date: Option<usize>) -> Option<Backdrop> {
+        date.map_or_else(|| self.backdrop(), |date| self.shared()?.backdrop_on(date))
+    }
+
     /// About how many bytes one pass over the model reads from its files, if the nodes read those. This looks at each.
     pub fn traffic(&self) -> Option<Traffic> {
         self.shared().map(|model| Traffic { bytes: model.stored_bytes(), requests: model.requests(Pass::Whole) })

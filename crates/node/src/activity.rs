@@ -143,7 +143,9 @@ impl Observer {
     }
 
     async fn ask_all<T: DeserializeOwned>(&self, question: &str) -> Vec<T> {
-        let up = self.driver.membership().await.members.into_iter().filter(|member| member.up);
+        // Without a leader, only asking can tell which nodes are up.
+        let membership = self.driver.membership().await;
+        let up = membership.members.into_iter().filter(|member| member.up || !membership.ready);
         let urls: Vec<_> =
             up.map(|member| format!("https://{}{}/{question}", member.profile.address, self.path)).collect();
         let answers: Vec<_> =

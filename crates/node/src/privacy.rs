@@ -125,7 +125,7 @@ impl Service {
         if !status.sharing.reflects(&wanted) {
             return Err(Error::Unavailable(format!("the sharing of job {job} was changed meanwhile; ask again")));
         }
-        tracing::info!(%job, user = self.user.name, with = ?wanted.users, "shared");
+        tracing::info!(%job, user = self.user.name, with = Vec::from_iter(wanted.users.iter().cloned()).join(", "), "shared");
         Ok(status.into())
     }
 

@@ -313,6 +313,12 @@ impl Model {
         }
     }
 
+    /// The same for the date at this place in a series.
+    pub(crate) fn backdrop_on(&self, date: usize) -> Option<Backdrop> {
+        let Model::Series(series) = self else { return None };
+        series.maps().get(date)?.backdrop()
+    }
+
     /// The files that it consists of: none for a formula.
     pub fn files(&self) -> Vec<PathBuf> {
         match self {

@@ -225,6 +225,9 @@ pub struct JobView {
     pub submitted: f64,
     /// The time from then until the last saved round.
     pub seconds: f64,
+    /// The time from then until it ended, with the writing of its output, if the cluster has seen it end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_after_seconds: Option<f64>,
     /// The output that the cluster writes for it, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub output: Option<OutputView>,
@@ -305,6 +308,7 @@ impl From<JobStatus> for JobView {
             shards: status.shards,
             submitted: status.submitted.as_secs_f64(),
             seconds: status.elapsed.as_secs_f64(),
+            ended_after_seconds: status.lasted.map(|time| time.as_secs_f64()),
             output: OutputView::of(&status),
             model: status.title,
         }

@@ -1,5 +1,6 @@
 //! A labeling as a GeoTIFF that a GIS opens by its address. Only the blocks in the ranges that it asks for are made.
 
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,6 +8,8 @@ use axum::body::Body;
 use axum::extract::Query;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use seamline_job::{About, Layer, ServedTiff, Sketch, Span, Task};
 use seamline_model::{Rect, Round};
 use serde::Deserialize;
@@ -14,7 +17,7 @@ use serde::Deserialize;
 use super::caller::Looking;
 use super::extract::Job;
 use super::openapi::Binary;
-use super::results::{Decoder, garbled, no_labels};
+use super::results::{Decoder, garbled, no_labels, place_of_date};
 use crate::api::{Error, JobId, Window};
 use crate::service::Service;
 
@@ -27,6 +30,13 @@ const PIECE_BYTES: u64 = 1 << 19;
 pub(super) struct Wanted {
     /// TOP,LEFT,HxW. By default the whole grid.
     window: Option<String>,
+    /// The name of a date, which a series needs.
+    date: Option<String>,
+    // Off by default, since the answer then has no length, and few clients notice a gzip stream that ends early. It
+    // sends a fraction of the bytes, so set it over a slow link. See journal/a-page-for-a-country.md.
+    /// Compress a whole file on its way. Compare what arrives with the header `Seamline-Bytes`.
+    #[serde(default)]
+    gzip: bool,
 }
 
 struct File {
@@ -36,7 +46,14 @@ struct File {
     task: Task,
     model: About,
     window: Rect,
+    date: Option<usize>,
     tiff: ServedTiff,
+}
+
+/// The part of an answer that is still to be sent.
+struct Rest {
+    range: Range<u64>,
+    gzip: Option<GzEncoder<Vec<u8>>>,
 }
 
 /// The best labeling as a GeoTIFF with overviews. Once the job is done, it can be read in ranges.
@@ -51,7 +68,9 @@ pub(super) async fn geotiff(
     headers: HeaderMap,
 ) -> Result<Response, Error> {
     let (window, best) = (wanted.window.as_deref().map(str::parse).transpose()?, service.best(job).await?);
-    let (Task::LabelGrid(_), Some(shape)) = (&best.task, best.model.shape()) else {
+    let date = place_of_date(&best.model, wanted.date.as_deref())?;
+    let is_one_map = matches!((&best.task, date), (Task::LabelGrid(_), _) | (Task::LabelSeries(_), Some(_)));
+    let Some(shape) = best.model.shape().filter(|_| is_one_map) else {
         return Err(no_labels(job, &best.task));
     };
     let window = window.unwrap_or(Window(shape.rect())).within(&best.model)?;
@@ -70,15 +89,20 @@ pub(super) async fn geotiff(
         }
         None => (StatusCode::OK, None),
     };
+    let gzip = (range.is_none() && wanted.gzip).then(|| GzEncoder::new(Vec::new(), Compression::new(2)));
     let range = range.unwrap_or(0..size);
     let headers = [
         ("content-type", "image/tiff".to_owned()),
-        ("content-length", (range.end - range.start).to_string()),
+        match gzip {
+            Some(_) => ("content-encoding", "gzip".to_owned()),
+            None => ("content-length", (range.end - range.start).to_string()),
+        },
+        ("seamline-bytes", size.to_string()),
         ("accept-ranges", "bytes".to_owned()),
         ("seamline-round", round.to_string()),
     ];
-    let file = Arc::new(File { service, job, round, task: best.task, model: best.model, window, tiff });
-    let pieces = futures_util::stream::try_unfold(range, move |rest| file.clone().next_piece(rest));
+    let file = Arc::new(File { service, job, round, task: best.task, model: best.model, window, date, tiff });
+    let pieces = futures_util::stream::try_unfold(Rest { range, gzip }, move |rest| file.clone().next_piece(rest));
     Ok((status, extent, headers, Body::from_stream(pieces)).into_response())
 }
 
@@ -92,8 +116,9 @@ fn range_in(text: &str, size: u64) -> Option<Range<u64>> {
 }
 
 impl File {
-    /// The first bytes of a range, and what is left of it.
-    async fn next_piece(self: Arc<Self>, mut rest: Range<u64>) -> Result<Option<(Vec<u8>, Range<u64>)>, Error> {
+    /// The next bytes of an answer, and what is then left of it.
+    async fn next_piece(self: Arc<Self>, rest: Rest) -> Result<Option<(Vec<u8>, Rest)>, Error> {
+        let Rest { range: mut rest, mut gzip } = rest;
         if rest.is_empty() {
             return Ok(None);
         }
@@ -107,7 +132,13 @@ impl File {
                 piece.extend_from_slice(wanted);
                 rest.start += wanted.len() as u64;
             }
-            Ok(Some((piece, rest)))
+            if let Some(gzip) = &mut gzip {
+                let written = gzip.write_all(&piece);
+                let sent = written.and_then(|()| if rest.is_empty() { gzip.try_finish() } else { gzip.flush() });
+                sent.expect("writing to memory cannot fail");
+                piece = std::mem::take(gzip.get_mut());
+            }
+            Ok(Some((piece, Rest { range: rest, gzip })))
         };
         decoder.run(make).await
     }
@@ -117,8 +148,8 @@ impl File {
             Span::Known(bytes) => return Ok(bytes),
             Span::Block { corner: [top, left], step } => ([self.window.top + top, self.window.left + left], step),
         };
-        let mut sketch =
-            Sketch::new(&self.task, self.model.clone(), Layer::Labels, corner, step).ok_or_else(garbled)?;
+        let sketch = Sketch::new(&self.task, self.model.clone(), Layer::Labels, corner, step);
+        let mut sketch = sketch.ok_or_else(garbled)?.on_date(self.date);
         decoder.read(&sketch.tiles(), |tile, output| sketch.paint(tile, output).ok_or_else(garbled))?;
         Ok(self.model.map.legend.code_table().encode(&sketch.finish()))
     }

@@ -16,7 +16,7 @@ use super::Hosted;
 use super::caller::{ActingOnPage, Looking};
 use super::extract::Job;
 use super::openapi::Binary;
-use super::results::{Decoder, garbled};
+use super::results::{Decoder, garbled, place_of_date};
 use crate::activity::{ProgressView, ResourcesView};
 use crate::api::Error;
 use crate::quarantine::Subject;
@@ -28,14 +28,17 @@ macro_rules! files {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../../web/", $name)))),*] };
 }
 
-const FILES: [(&str, &str); 13] = files![
+const FILES: [(&str, &str); 16] = files![
     "index.html",
     "page.css",
     "page.js",
     "actions.js",
     "api.js",
     "charts.js",
+    "forecast.js",
+    "machines.js",
     "map.js",
+    "session.js",
     "progress.js",
     "tables.js",
     "vendor/leaflet.css",
@@ -84,6 +87,10 @@ pub(super) struct MapView {
     guide_step_max: Option<u32>,
     /// From a column and a row to coordinates, in GDAL's order, if it has a georeference.
     transform: Option<[f64; 6]>,
+    /// The system of those coordinates, as `EPSG:n` or as WKT.
+    crs: Option<String>,
+    /// The names of a series' dates, oldest first.
+    dates: Vec<String>,
 }
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -108,6 +115,8 @@ pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json
         width: shape.width,
         classes: classes.map(|(class, name)| ClassView { name, colour: legend.colour(class) }).collect(),
         transform: best.model.map.georef.transform,
+        crs: best.model.map.georef.to_text(),
+        dates: best.model.map.dates.iter().flat_map(|dates| dates.names.clone()).collect(),
         guide_step_max: source.backdrop().map(|_| BACKDROP_STEP_MAX),
     }))
 }
@@ -119,6 +128,8 @@ pub(super) struct WantedOfGuide {
     top: u64,
     left: u64,
     step: u32,
+    /// The name of a date of a series. By default its last.
+    date: Option<String>,
 }
 
 /// 256 x 256 dots of a job's guide image, as red, green, blue and opacity.
@@ -131,18 +142,19 @@ pub(super) struct WantedOfGuide {
 pub(super) async fn guide(
     ActingOnPage(service): ActingOnPage,
     Job(job): Job,
-    Query(WantedOfGuide { top, left, step }): Query<WantedOfGuide>,
+    Query(WantedOfGuide { top, left, step, date }): Query<WantedOfGuide>,
 ) -> Result<impl IntoResponse, Error> {
-    let (decoder, _) = Decoder::wait(&service, job, None).await?;
+    let (decoder, best) = Decoder::wait(&service, job, None).await?;
+    let date = place_of_date(&best.model, date.as_deref())?;
     let spec = service.best_as_saved(job).await?.spec;
-    if Spec::decode(&spec)?.source.backdrop().is_none() {
+    if Spec::decode(&spec)?.source.backdrop_on(date).is_none() {
         return Err(Error::NotFound(format!("job {job} has no guide that the nodes read")));
     }
     let subject = Subject::new(spec, Arc::new(service.driver.clone()));
     let turn = decoder.clone();
     let paint = move |subject: &Arc<Subject>| {
         let _turn = turn;
-        Ok(subject.backdrop([top, left], step)?)
+        Ok(subject.backdrop([top, left], step, date)?)
     };
     let picture = subject.attend(paint).await?;
     decoder.answer(picture).await
@@ -159,6 +171,8 @@ pub(super) struct Wanted {
     left: u64,
     #[param(value_type = u32)]
     step: NonZero<u32>,
+    /// The name of a date of a series. By default its last.
+    date: Option<String>,
 }
 
 /// 256 x 256 bytes: the label of every `step`-th pixel, or its tile's gap.
@@ -170,10 +184,11 @@ pub(super) async fn sketch(
     Looking(service): Looking,
     Job(job): Job,
     Path((_, round)): Path<(String, Round)>,
-    Query(Wanted { layer, top, left, step }): Query<Wanted>,
+    Query(Wanted { layer, top, left, step, date }): Query<Wanted>,
 ) -> Result<impl IntoResponse, Error> {
     let (decoder, best) = Decoder::wait(&service, job, Some(round)).await?;
-    let sketch = Sketch::new(&best.task, best.model, layer, [top, left], step.get());
+    let date = place_of_date(&best.model, date.as_deref())?;
+    let sketch = Sketch::new(&best.task, best.model, layer, [top, left], step.get()).map(|sketch| sketch.on_date(date));
     let mut sketch = sketch.ok_or_else(|| Error::Invalid(format!("the result of job {job} has no such layer")))?;
     let paint = move |decoder: &Decoder| {
         decoder.read(&sketch.tiles(), |tile, output| sketch.paint(tile, output).ok_or_else(garbled))?;

@@ -9,7 +9,7 @@ use axum::extract::{Extension, Path, Query};
 use axum::response::IntoResponse;
 use futures_util::StreamExt;
 use seamline_job::rects;
-use seamline_job::{Piece, Task};
+use seamline_job::{About, Piece, Task};
 use seamline_model::{Round, TileId, Tiling};
 use serde::Deserialize;
 use tokio::runtime::Handle;
@@ -97,6 +97,14 @@ pub(super) fn no_labels(job: JobId, task: &Task) -> Error {
         }
         _ => format!("job {job} does not label a grid; use seamline fetch"),
     })
+}
+
+/// The place in a series of the date with this name, if a name is given.
+pub(super) fn place_of_date(model: &About, name: Option<&str>) -> Result<Option<usize>, Error> {
+    let Some(name) = name else { return Ok(None) };
+    let dates = model.map.dates.as_ref().ok_or_else(|| Error::Invalid("only a series has dates".into()))?;
+    let unknown = || Error::Invalid(format!("the series has no date {name}; it has {}", dates.names.join(", ")));
+    dates.names.iter().position(|known| known == name).map(Some).ok_or_else(unknown)
 }
 
 pub(super) fn garbled() -> Error {

@@ -74,7 +74,7 @@ pub(super) enum Request {
         rect: Rect,
         labels: Bytes,
     },
-    Backdrop([u64; 2], u32),
+    Backdrop([u64; 2], u32, Option<usize>),
     Traffic,
     Outline(Json<Box<seamline_products::Order>>, Option<Reader>),
     SurveyFiles {

@@ -143,8 +143,8 @@ impl Subject {
     }
 
     /// Paints a [picture](seamline_job::Backdrop::paint) of the job's guide. Only a node of a cluster is asked for one.
-    pub fn backdrop(&self, corner: [u64; 2], step: u32) -> Result<Vec<u8>, InputError> {
-        match self.call(|| Request::Backdrop(corner, step)).map_err(|setback| setback.of("reading the guide"))? {
+    pub fn backdrop(&self, corner: [u64; 2], step: u32, date: Option<usize>) -> Result<Vec<u8>, InputError> {
+        match self.call(|| Request::Backdrop(corner, step, date)).map_err(|setback| setback.of("reading the guide"))? {
             Answer::Picture(dots) => Ok(dots.into()),
             _ => unreachable!("each request has one kind of answer"),
         }

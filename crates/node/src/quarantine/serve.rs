@@ -171,10 +171,10 @@ impl Input {
                 let _reader = conditionals.reader();
                 Answer::Confidence(conditionals.of_labels(measure, rect, &labels)?)
             }
-            Request::Backdrop(corner, step) => {
+            Request::Backdrop(corner, step, date) => {
                 let source = self.spec()?.source;
                 source.fetch_manifests_from(&(self.parent.clone() as Arc<dyn Blobs>));
-                let backdrop = source.backdrop();
+                let backdrop = source.backdrop_on(date);
                 Answer::Picture(backdrop.expect("the node has seen that it has one").paint(corner, step)?.into())
             }
         })

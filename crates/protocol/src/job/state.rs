@@ -106,4 +106,7 @@ pub struct State {
     /// the ledger then takes that for its [plan's store](crate::job::plan::Plan::store).
     #[serde(default)]
     pub moved_to: Option<u64>,
+    /// The time from its submission until it and its publication had ended. A recovery keeps it, unlike `ended_at`.
+    #[serde(default)]
+    pub lasted: Option<Duration>,
 }

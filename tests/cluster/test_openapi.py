@@ -73,6 +73,7 @@ def test_every_operation_answers_as_described(up, tmp_path):
     call("post", "/v1/jobs/{job}/rounds/{round}/tiles", [0])
     # Only the program can describe a piece.
     call("post", "/v1/jobs/{job}/rounds/{round}/pieces", {}, status=400)
+    call("post", "/v1/jobs/{job}/measures", {}, status=400)
     call("post", "/v1/polygons", {}, status=400)
     call("post", "/v1/blobs/renew", [call("post", "/v1/blobs", b"a piece")])
     call("post", "/v1/users", {"key": "first", "name": "ada"})

@@ -71,8 +71,23 @@ def test_an_update_can_be_repeated_after_a_viewer_has_added_statistics(tmp_path)
     assert b"STATISTICS" in files["map.vrt"] and disk.files() == files
 
 
-@pytest.mark.known_bug("X246", fails_with="assert 1 == 0")
 def test_a_fetch_adds_a_confidence_to_an_update(tmp_path):
     update = updated(disk := Folder(tmp_path), Night(tmp_path, 0), "map.tif", tmp_path)
     fetch = disk.run("fetch", *update[-2:], "-o", disk.url("map.tif"), "--confidence", disk.url("sure.tif"))
     assert fetch.returncode == 0
+
+
+def test_a_fetched_confidence_is_the_one_that_the_update_would_have_written(identity, tmp_path):
+    label = "label", rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 70, 600)[1]), *rasters.LOGITS
+    update = *label, "--update", "--pins", rasters.write(tmp_path / "pins.tif", np.ones((9, 9), np.uint8))
+    own, fetched = (("-o", tmp_path / f"{name}.tif") for name in ("own", "fetched"))
+    for output in own, fetched:
+        jobs.succeed(*label, *output)
+    jobs.succeed(*update, *own, "--confidence", tmp_path / "expected.tif")
+    jobs.succeed(*update, *fetched, *identity)
+    job, before = identity if identity[0] == "--state" else identity[1:], fetched[1].stat()
+    for _ in range(2):
+        jobs.succeed("fetch", *job, *fetched, "--confidence", tmp_path / "sure.tif")
+    np.testing.assert_array_equal(rasters.read(tmp_path / "sure.tif"), rasters.read(tmp_path / "expected.tif"))
+    assert fetched[1].stat().st_ino == before.st_ino
+    assert len(jobs.succeed("versions", tmp_path / "sure.tif", "--json").splitlines()) == 1

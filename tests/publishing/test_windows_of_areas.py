@@ -30,10 +30,28 @@ def test_an_area_that_has_shrunk_under_the_same_name_needs_the_flag(disk, nights
     assert "--overwrite" in run(99).stderr
 
 
-@pytest.mark.known_bug("X446", fails_with="assert 2 == 0")
 def test_a_fetched_window_replaces_that_of_a_copy_of_its_area(disk, nights, tmp_path):
     area, copy = (rasters.write(tmp_path / name, np.ones((12, 100), np.uint8)) for name in ("area.tif", "copy.tif"))
     to, state = ("--window", "0,0,12x200", "-o", disk.url("map.tif")), ("--state", tmp_path / "state")
     jobs.succeed(*nights[0].plain, "--aoi", area, *state, "-o", tmp_path / "whole.npy")
     jobs.succeed(*nights[0].plain, "--aoi", copy, *to)
     assert disk.run("fetch", *state, *to).returncode == 0
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.npy"])
+@pytest.mark.parametrize("width", [95, 100])
+def test_a_fetched_window_is_judged_by_the_labels_in_it(tmp_path, name, width):
+    has_data = np.arange(300) % 7 > np.zeros((12, 1))
+    scores = rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 12, 300)[1], mask=has_data)
+
+    def label(width, *options):
+        inside = np.tile((np.arange(300) < width) | (np.arange(300) > 250), (12, 1))
+        area = rasters.write(tmp_path / f"{len(options)}.tif", np.uint8(inside))
+        jobs.succeed("label", scores, *rasters.LOGITS, "--aoi", area, *options)
+
+    to, state = ("--window", "0,0,12x200", "-o", tmp_path / name), ("--state", tmp_path / "state")
+    label(100, *to)
+    label(width, *state, "--threads", 1, "-o", tmp_path / "whole.npy")
+    fetch = jobs.run("fetch", *state, *to)
+    assert (fetch.returncode, "--overwrite" in fetch.stderr) == ((0, False) if width == 100 else (2, True))
+    label(100, *to)

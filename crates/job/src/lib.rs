@@ -69,7 +69,7 @@ pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
     Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
-pub use output::{ClassCount, SquareCounts, class_counts};
+pub use output::{ClassCount, MeasureRequest, Measured, SquareCounts, class_counts};
 pub use overflow::Overflow;
 pub use planning::{Change, Planned, UpdateRequest, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};

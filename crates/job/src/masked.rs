@@ -100,6 +100,11 @@ impl Map {
         holes.is_some_and(|(_, holes)| holes == Holes::everywhere(tile.area()))
     }
 
+    /// Whether each pixel of a tile has data.
+    pub(crate) fn decode_presence(&self, output: &[u8], tile: Rect) -> Option<Vec<bool>> {
+        self.decode(self.split_merged(output)?.0, tile, false, |_| Some(vec![true; tile.area()]))
+    }
+
     /// A tile's labels on one date of a series, with 255 where there is no data.
     pub fn decode_date(&self, output: &[u8], tile: Rect, date: usize) -> Option<Vec<Label>> {
         let (output, merged) = self.split_merged(output)?;

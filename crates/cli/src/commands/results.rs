@@ -48,7 +48,14 @@ pub fn fetch(
                 return Err(Failure::Failed("the update has been written already".into()));
             }
             let beginning = beginning.take().unwrap_or_else(|| Beginning::now(&to));
-            Ok::<_, Failure>(to.draft(beginning, &best.task, &best.model)?)
+            let mut draft = to.draft(beginning, &best.task, &best.model)?;
+            let only_map = Destination { confidence: None, trust_map: None, ..to.clone() };
+            if let Some((_, map)) =
+                only_map.holds_update(&best.task, best.report_for_files())?.filter(|_| only_map != to)
+            {
+                draft.keep_map(map);
+            }
+            Ok::<_, Failure>(draft)
         };
         let filled = client.write(job, claim, |done| frontend.step("writing", done));
         if let Some((files, written)) = in_place {
@@ -58,7 +65,8 @@ pub fn fetch(
         if !best.model.map.min_pixels.is_empty() && best.report.get("written_digest").is_none() {
             frontend.warn("the job has not merged its small patches yet, so this map still has them");
         }
-        let (files, written) = publish(draft.prepare(best.report_for_files())?, frontend)?;
+        let prepared = client.with_confidence(job, |nodes| draft.prepare_with(best.report_for_files(), Some(nodes)))?;
+        let (files, written) = publish(prepared, frontend)?;
         Ok(Answer { files, written, best, window: to.window })
     })
 }

@@ -36,7 +36,7 @@ pub use made::KeptScores;
 use made::Made;
 pub use map::{Focus, Map};
 use map::{MapModel, MapReading};
-pub(crate) use packed::Packed;
+pub use packed::Packed;
 pub use placement::GridChoice;
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};

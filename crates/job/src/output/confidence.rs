@@ -17,7 +17,7 @@ use seamline_raster::{cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::vicinity::Vicinity;
-use crate::model::{FAR_REACH, Ground};
+use crate::model::{Ground, Packed};
 use crate::{About, Blobs, Spec};
 
 /// The model is read in squares of this side, which are the blocks of most files. With more than so many bytes in the
@@ -50,6 +50,44 @@ pub trait Confidence: Send + Sync {
 
     /// A measure of each pixel of `rect`, which has these labels.
     fn of_labels(&self, measure: Measure, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError>;
+}
+
+/// Asks a node for a measure of some labels. It comes over the network.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MeasureRequest {
+    measure: Measure,
+    /// The pixels.
+    pub rect: Rect,
+    labels: Packed<Vec<Label>>,
+}
+
+/// The answer, row by row.
+pub type Measured = Packed<Vec<f32>>;
+
+impl MeasureRequest {
+    /// The greatest height and width of one.
+    const SIDE_MAX: usize = 512;
+
+    /// Those for all of a rectangle with these labels.
+    pub fn covering(measure: Measure, whole: Rect, all: &[Label]) -> impl Iterator<Item = MeasureRequest> {
+        rects::parts(whole, Self::SIDE_MAX, Self::SIDE_MAX).map(move |rect| {
+            let mut labels = vec![0; rect.area()];
+            rects::copy((all, whole), (&mut labels, rect), 1);
+            MeasureRequest { measure, rect, labels: labels.into() }
+        })
+    }
+
+    /// `None` unless it fits the model.
+    pub(super) fn answer(&self, model: &About, confidence: &dyn Confidence) -> Option<Result<Measured, InputError>> {
+        let (MeasureRequest { measure, rect, labels }, shape) = (self, model.shape()?);
+        let hole = model.map.hole(shape.labels);
+        let fits = rect.height.max(rect.width) <= Self::SIDE_MAX
+            && crate::Window(*rect).fits(shape.height, shape.width)
+            && labels.len() == rect.area()
+            && labels.iter().all(|&label| usize::from(label) < shape.labels || Some(label) == hole);
+        fits.then(|| confidence.of_labels(*measure, *rect, labels).map(Packed::from))
+    }
 }
 
 /// The distribution of each pixel of a grid, given only its own scores.
@@ -143,11 +181,6 @@ impl Conditionals {
         guard.check()?;
         let grid = opened.grid().ok_or_else(|| InputError::Invalid(format!("{} is not a grid", model.name)))?;
         Ok(Conditionals { reading_bytes, guard: Some(guard), ..Conditionals::new(grid.clone(), &model)? })
-    }
-
-    /// How far beyond the tiles whose model has changed a measure may change.
-    pub(super) fn reach(&self) -> u64 {
-        if self.ground.is_some() { FAR_REACH } else { 0 }
     }
 
     /// Lets one more thread keep the blocks that it reads, for as long as this is held.

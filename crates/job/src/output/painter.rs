@@ -9,7 +9,7 @@ use seamline_publish::{Claim, Draft, Log, Terms};
 use seamline_raster::{Block, Content, Encoder, MapDraft, Output, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
-use super::confidence::Confidence;
+use super::confidence::{Confidence, MeasureRequest, Measured};
 use super::proof::{SectionWriter, pixels_with_data};
 use super::{Layer, Part, garbled};
 use crate::{About, Spec, Task, Window};
@@ -106,7 +106,7 @@ impl Painter {
         let model = spec.source.about();
         let no_grid = || InputError::Invalid(format!("{} is not a grid, so it has no rasters", model.name));
         let tiling = spec.task.tiling(&model).ok_or_else(no_grid)?;
-        let conditionals = (is_confidence && matches!(spec.task, Task::LabelGrid(_))).then(open).transpose()?;
+        let conditionals = (is_confidence && spec.task.label_config().is_some()).then(open).transpose()?;
         let reading_bytes = conditionals.as_ref().map_or(0, |conditionals| conditionals.reading_bytes());
         Ok(Painter { task: spec.task.clone(), model, tiling, conditionals, reading_bytes, prover: OnceLock::new() })
     }
@@ -123,6 +123,18 @@ impl Painter {
             + chunk_bytes
             + self.reading_bytes
             + 2 * (self.tiling.rect(TileId(0)).area() * pixel_bytes) as u64
+    }
+
+    /// The memory that it takes to answer a [`MeasureRequest`].
+    pub fn measuring_bytes(&self) -> u64 {
+        OVERHEAD_BYTES + self.reading_bytes
+    }
+
+    /// Answers one, if it is a painter of confidence.
+    pub fn measure(&self, request: &MeasureRequest) -> Result<Measured, InputError> {
+        let _reader = cache::Reader::new(self.reading_bytes);
+        let misfit = || Err(InputError::Invalid("the job has no such labels; is the client this version?".into()));
+        self.conditionals.as_ref().and_then(|it| request.answer(&self.model, &**it)).unwrap_or_else(misfit)
     }
 
     /// A piece comes over the network, so nothing in it is taken on trust.

@@ -8,7 +8,7 @@ use seamline_grid_labeling::ProofAssembler;
 use seamline_io::OutputError;
 use seamline_model::{Label, Rect, TileId, Tiling};
 use seamline_publish::{Contents, Log, Parent};
-use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, rects, together};
+use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, cache, rects, together};
 use serde_json::{Value, json};
 
 use super::confidence::{Confidence, Measure};
@@ -17,8 +17,9 @@ use super::proof::{Index, pixels_with_data, tiles_of};
 use super::tally::Tally;
 use super::tree::{Corner, Leaf, Tree, corner_of};
 use super::{Destination, Layer, Written, garbled};
+use crate::model::FAR_REACH;
 use crate::update::Update;
-use crate::{About, Conditionals, Map, Task};
+use crate::{About, Map, Task};
 
 /// A commit records by this key which result it belongs to.
 pub(crate) const RESULT: &str = "result";
@@ -62,7 +63,11 @@ pub(super) struct Revision {
     map: Map,
     /// The outputs of the tiles that have woken, or whose small patches have changed.
     woken: BTreeMap<TileId, Bytes>,
+    /// How far beyond the tiles whose model has changed a measure may change.
+    reach: u64,
     pub threads: usize,
+    /// OUT, if that has the update already, so that only its measures are written.
+    pub in_place: Option<Written>,
 }
 
 /// A revision, and the version that it starts from.
@@ -76,7 +81,13 @@ pub(super) struct Revising<'a> {
 impl Revision {
     pub fn new(update: &Update, path: PathBuf, model: &About, tiling: Tiling) -> Revision {
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-        Revision { update: update.clone(), path, tiling, map: model.map.clone(), woken: BTreeMap::new(), threads }
+        let (update, map, reach) = (update.clone(), model.map.clone(), model.ground.map_or(0, |_| FAR_REACH));
+        Revision { update, path, tiling, map, woken: BTreeMap::new(), reach, threads, in_place: None }
+    }
+
+    /// Whether its job's model may lack the files that are far from the change.
+    pub fn is_named(&self) -> bool {
+        self.update.is_named
     }
 
     /// The job's tiles.
@@ -90,15 +101,16 @@ impl Revision {
         }
     }
 
-    /// Fails unless OUT still has the version that the update was made from. If the `known` log is out of date, the
-    /// commit finds that.
-    pub fn open(&self, known: &Log) -> Result<Revising<'_>, OutputError> {
+    /// Fails unless OUT still has the version that the update was made from, or its own if that is in place. If the `known`
+    /// log is out of date, the commit finds that.
+    pub fn open(&self, known: &Log, report: &Value) -> Result<Revising<'_>, OutputError> {
         let (origin, path) = (self.update.origin(), self.path.display().to_string());
         let other_map =
             || OutputError::Unusable(format!("the job is an update of another map than {path}; name that one"));
-        let is_known = known.current().is_some_and(|it| it.number == origin.version);
+        let is_known = self.in_place.is_none() && known.current().is_some_and(|it| it.number == origin.version);
         let parent = if is_known { known.clone() } else { Log::read(&self.path)? }.parent()?.ok_or_else(other_map)?;
-        if parent.version.number > origin.version {
+        let is_its_own = self.in_place.is_some() && parent.version.about[UPDATE] == name_of(&self.update, report);
+        if parent.version.number > origin.version && !is_its_own {
             return Err(OutputError::Overtaken {
                 path,
                 by: parent.version.author.to_string(),
@@ -107,7 +119,7 @@ impl Revision {
         }
         let is_the_parent =
             parent.version.number == origin.version && parent.version.about[RESULT] == self.update.parent();
-        let index = Index::of(&parent)?.filter(|_| is_the_parent).ok_or_else(other_map)?;
+        let index = Index::of(&parent)?.filter(|_| is_the_parent || is_its_own).ok_or_else(other_map)?;
         let labels = PublishedLabels::open(&parent, &index).map_err(|error| parent.unless_replaced(error))?;
         Ok(Revising { revision: self, parent, index, labels })
     }
@@ -137,6 +149,11 @@ impl Revising<'_> {
         name_of(&self.revision.update, report)
     }
 
+    /// What the map's commit has recorded, if that is the update's own.
+    pub fn map_in_place(&self) -> Option<&Value> {
+        self.revision.in_place.as_ref().map(|_| &self.parent.version.about)
+    }
+
     /// Gives the next version's index what it keeps of the parent's.
     pub fn hand_down(&self, index: &mut Index) {
         if self.revision.update.is_named {
@@ -164,7 +181,7 @@ impl Revising<'_> {
     pub fn measure(
         &self,
         map: &MapDraft,
-        (measure, model): (Measure, &Conditionals),
+        (measure, model): (Measure, &dyn Confidence),
         provenance: &Provenance,
     ) -> Result<Contents, OutputError> {
         let (revision, extent) = (self.revision, self.index.shape.rect());
@@ -177,14 +194,14 @@ impl Revising<'_> {
                 && it.is_as_written().unwrap_or(false)
         });
         let repaint = &|block: Rect, values: &mut [u8]| {
-            let _reader = model.reader();
+            let _reader = cache::Reader::new(model.reading_bytes());
             let paint = |(rect, labels): (Rect, Vec<Label>), values: &mut [u8]| {
                 let found = model.of_labels(measure, rect, &labels);
                 let found = found.map_err(|why| map.output.failed(std::io::Error::other(why)))?;
                 rects::copy((bytemuck::cast_slice(&found), rect), (values, block), size_of::<f32>());
                 Ok(())
             };
-            if own.is_some() && model.reach() == 0 {
+            if own.is_some() && revision.reach == 0 {
                 return revision.patches(block).try_for_each(|patch| paint(patch?, values));
             }
             let rect = block.intersection(extent).expect("a block has pixels");
@@ -192,7 +209,7 @@ impl Revising<'_> {
             revision.patch(rect, &mut labels)?;
             paint((rect, labels), values)
         };
-        let near = revision.rects().into_iter().map(|rect| rect.grown(model.reach(), extent));
+        let near = revision.rects().into_iter().map(|rect| rect.grown(revision.reach, extent));
         let rects = if own.is_some() { near.collect() } else { map.output.pieces() };
         let old = PublishedMap::new(map.output.clone(), own.clone())?;
         let mut contents = old.revise(map, Edit { rects: &rects, repaint, threads: revision.threads }, provenance)?;
@@ -203,7 +220,7 @@ impl Revising<'_> {
     /// The parent's tree, and the leaves that have changed. By now all that OUT keeps of the parent has been copied, so an
     /// edit that has come in the meantime is found too.
     pub fn leaves(&self, version: &seamline_publish::Draft) -> Result<(Tree, Vec<(Corner, Leaf)>), OutputError> {
-        let (Revision { update, tiling, map, woken, path, threads }, index) = (self.revision, &self.index);
+        let (Revision { update, tiling, map, woken, path, threads, .. }, index) = (self.revision, &self.index);
         let with_firsts =
             |&tile: &TileId| tiling.neighbours(tile).filter(|it| !it.0.is_first()).map(|it| it.1).chain([tile]);
         let touched =

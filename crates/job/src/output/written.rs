@@ -12,7 +12,7 @@ use super::revision::RUN;
 type Stamp = (u64, u64, i64);
 
 /// The OUT of a commit.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Written {
     /// Its absolute path, or its URL.
     pub place: String,

@@ -92,6 +92,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(page::sketch))
         .routes(routes!(results::tiles))
         .routes(routes!(results::piece))
+        .routes(routes!(results::measure))
         .routes(routes!(polygons::outline))
         .split_for_parts();
     let with_queries = queries::WithQueries::of(&operations);

@@ -134,6 +134,17 @@ pub(super) async fn piece(
     Ok((Extension(Paid::with(turn)), Body::from_stream(frames)))
 }
 
+/// How sure a job's model is of some labels. This is for the program's own use.
+#[utoipa::path(post, path = "/v1/jobs/{job}/measures", request_body = Object, responses((status = OK, body = String)))]
+pub(super) async fn measure(
+    super::caller::Acting(service): super::caller::Acting,
+    Job(job): Job,
+    JsonBody(request): JsonBody<seamline_job::MeasureRequest>,
+) -> Result<impl IntoResponse, Error> {
+    let (values, turn) = service.measure(job, request).await?;
+    Ok((Extension(Paid::with(turn)), Json(values)))
+}
+
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]

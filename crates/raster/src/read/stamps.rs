@@ -11,7 +11,7 @@ use super::{Opened, Raster};
 use crate::{rects, side_by_side};
 
 /// So many pixels of a sparse layer are read at most. Beyond that, its blocks keep the stamps of their stored bytes.
-const READ_PIXELS_MAX: usize = 1 << 28;
+pub(crate) const READ_PIXELS_MAX: usize = 1 << 28;
 const READERS: usize = 8;
 
 const STAMP_BYTES: usize = 6;

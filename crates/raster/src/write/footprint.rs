@@ -5,6 +5,7 @@ use seamline_model::{InputError, Rect};
 use seamline_store::Place;
 
 use super::refusals::unless_invalid;
+use crate::read::READ_PIXELS_MAX;
 use crate::{Bounds, Header, Raster};
 
 /// A grid, and how much of it a map covers.
@@ -17,13 +18,14 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    /// That of a raster of which nothing is recorded. It errs on the small side, since a large one is only sampled.
+    /// That of a raster of which nothing is recorded. For a large one, which is only sampled, it errs on the small side.
     pub fn measure(place: &Place) -> Result<Option<Footprint>, InputError> {
         let measure = || {
             let raster = Raster::describe(&place.to_string())?;
             let header @ Header { height, width, georef, .. } = &raster.header;
             let pixels = raster.count(header.extent(), |it| !it.is_nan())?;
-            Ok(Footprint { frame: (*height, *width, georef.transform), pixels: pixels - pixels / 10 })
+            let doubtful = if header.extent().area() > READ_PIXELS_MAX { pixels / 10 } else { 0 };
+            Ok(Footprint { frame: (*height, *width, georef.transform), pixels: pixels - doubtful })
         };
         unless_invalid(access::inspect_output(measure))
     }

@@ -12,7 +12,7 @@ Somebody who wrote none of this code read it, and then ran the real program on r
 | T702: earlier maps with `never_beside` could not be updated, and a new default for `--tile` refused the update of every large one with few classes | Each case also updated the earlier program's map | The same, and the default was taken back |
 | [T703](bugs/T703-a-full-worker-and-the-room-for-records.md): one full worker has new jobs refused | The check of the promises, with small workers. It is older than the eviction | Open |
 | [T704](bugs/T704-advice-for-a-change-that-was-not-named.md): useless advice after `--changed` | Histories in which the user's word was false | Open |
-| [T705](bugs/T705-the-checker-and-a-table-with-fractions.md): `tools/check.py` drops a table's fractions | A second batch of random tables, on the merged program | Open |
+| [T705](bugs/T705-the-checker-and-a-table-with-fractions.md): `tools/check.py` drops a table's fractions | A second batch of random tables, on the merged program | Mended |
 
 ## What held
 

@@ -10,4 +10,7 @@
 
 **Tests.** `test_a_label_and_a_fetch_of_one_window_replace_each_other` and `test_an_area_that_has_shrunk_under_the_same_name_needs_the_flag`.
 
-**Open** for a copy of the file, polygons that are drawn for each call, a grid without a georeference, and an output from before this fix. `fetch` has no mask, so it cannot tell those from a smaller area, and refuses. `test_a_fetched_window_replaces_that_of_a_copy_of_its_area` is expected to fail.
+**The second fix.** That left a copy of the file, polygons that are drawn for each call, a grid without a georeference, and older outputs. A digest of the whole mask would have told the first three, but a job in a window would have had to read all of its mask.
+A `fetch` has no mask, but each tile's output says where it has data. So where it used to refuse on a doubt, it now counts the window's labels, and the commit compares those with the old map's. An array's commit records that count, and a raster is measured.
+
+`test_a_fetched_window_replaces_that_of_a_copy_of_its_area` and `test_a_fetched_window_is_judged_by_the_labels_in_it` show it.

@@ -75,7 +75,7 @@ On the four other places, run after that choice, it had 0.781, 0.77%, 0.722 and 
 
 ## What is left
 
-- **`--update`.** A series' maps carry no proof, so a correction solves all of it again.
+- **A quick `--update`.** [A correction](correcting-a-series.md) keeps the far labels, but proves all of the series again.
 - **A confidence.** That of a pixel depends on its neighbours in time too.
 - **The change is three floats a pixel,** which reuses the writers of marginals. It compresses to about four maps' size.
 - **`--crs`** gives each date its own extent, and is refused unless those agree. `--like` works.

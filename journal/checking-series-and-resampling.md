@@ -64,4 +64,4 @@ Under seed 930920 a job gave its reason after 24 s, and three seconds later was 
 ## What the check lacks
 
 No record killed a detached series while it published, or had a Zarr that is large enough for an update of one chunk, or `polygons --cluster`. [They were added later](checking-0-6-0.md).
-`versions --restore` brings back one date of a series, which may then break the rules with the others.
+`versions --restore` brought back one date of a series, which could then break the rules with the others. [That is mended](correcting-a-series.md).

@@ -159,7 +159,7 @@ class Job:
     ) -> Any:
         known = self.status()
         kind = Series if "later" in known["settings"] else RESULT_OF_GOAL[known["goal"]]
-        if output is None and window is None and "update" in (known["done"] or known["report"] or {}):
+        if output is None and window is None and kind is not Series and "update" in (known["done"] or known["report"] or {}):
             return self._fetch_update(known, measures, progress)
         part = None if window is None else window_text(window)
         with Stage() as stage:

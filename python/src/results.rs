@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use pyo3::prelude::*;
 use seamline_cli::Answer;
 use seamline_io::{OutputError, Staged};
-use seamline_job::{Beginning, Destination, Draft, Inputs, PlainFile, Task};
+use seamline_job::{Beginning, Destination, Draft, Inputs, PlainFile};
 
 use crate::jobs::read;
 use crate::raster::Reader;
@@ -85,8 +85,7 @@ pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
 fn draft_of(Answer { best, window, .. }: &Answer, path: PathBuf, overwrite: bool) -> Result<Draft, OutputError> {
     let to = Destination { path, window: *window, overwrite, ..Destination::default() }.for_model(&best.model);
     to.make_folders();
-    let afresh = best.task.label_config().map(Task::LabelGrid);
-    to.draft(Beginning::now(&to), afresh.as_ref().unwrap_or(&best.task), &best.model)
+    to.draft(Beginning::now(&to), &best.task.afresh(), &best.model)
 }
 
 /// Writes the raster that the job itself would have. `values` are its classes, and not their codes, or its probabilities as (y, x, classes).

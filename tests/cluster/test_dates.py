@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import jobs
 import rasters
 import rig
 
@@ -77,6 +78,25 @@ def test_an_upload_a_detached_job_and_a_fetched_window_give_the_same_maps(up):
     assert (maps("part-{date}.tif") == alone[:, 20:90, 30:120]).all()
     np.testing.assert_array_equal(rasters.read("part.tif"), rasters.read("left.tif")[:, 20:90, 30:120])
     assert "{date}" in rasters.refusal("fetch", job, *on, "-o", "one.tif")
+
+
+def test_an_update_is_the_same_alone_uploaded_and_detached_and_can_be_repeated(up):
+    order, on = write_order(70, 500), ("--cluster", up(1, "--allow-write", Path.cwd()).folder)
+    for name in "alone", "sent", "left":
+        rasters.run("label", *order, "-o", f"{name}-{{date}}.vrt")
+    rasters.write("pins.tif", np.uint8(255 - 253 * np.eye(70, 500)))
+    expected = rasters.run("label", *order, "--update", "-o", "alone-{date}.vrt")
+    assert 0 < expected["update"]["changed_tiles"] < expected["update"]["woken_tiles"]
+    for _ in range(2):
+        sent = rasters.run("label", *order, *on, "--update", "--upload", "--key", "sent", "-o", "sent-{date}.vrt")
+        left = rasters.run("label", *order, *on, "--update", "--detach", "--key", "left", "-o", "left-{date}.vrt")
+        for done in sent, rasters.run("watch", left["job"], *on):
+            assert [done[key] == expected[key] for key in ("update", "written_digest", "bound")] == [True] * 3
+    for name in "sent", "left":
+        assert (maps(f"{name}-{{date}}.vrt") == maps("alone-{date}.vrt")).all()
+        assert rasters.run("versions", f"{name}-2022.vrt")["version"] == "2"
+    assert rasters.run("label", *order, "--update", "-o", "left-{date}.vrt")["update"]["changed_tiles"] == 0
+    assert "update began" in jobs.run("fetch", left["job"], *on, "-o", "left-{date}.vrt").stderr
 
 
 def test_python_submits_arrays_and_fetches_their_dates(up):

@@ -84,9 +84,11 @@ def blob(draw, shape, share):
     return field < np.quantile(field, share) if share else np.zeros(shape, bool)
 
 
-def random_series(seed, smoothing=None, is_plain=False):
+def random_series(seed, smoothing=None, is_plain=False, width=None, edits=0):
+    """The same seed with another number of `edits` differs in its first 40 columns."""
     draw = np.random.default_rng(seed)
     dates, classes, shape = int(draw.integers(2, 6)), int(draw.choice([2, 3, 5, 12])), draw.integers(40, 90, 2)
+    shape[1] = width or shape[1]
     maybe = lambda chance: not is_plain and draw.random() < chance  # noqa: E731
     smoothing = float(draw.choice([0.3, 1, 2])) if smoothing is None else smoothing
     change_cost = float(draw.choice([0, 0.7, 1.5, 6]))
@@ -99,10 +101,12 @@ def random_series(seed, smoothing=None, is_plain=False):
     ]
     Path("legend.json").write_text(json.dumps({"classes": entries}))
     are_bytes, sea = maybe(0.4), blob(draw, shape, 0.15 * maybe(0.5))
+    sea[25:35, :30] ^= sea.any() and edits % 2 == 1
     inputs, truths, scores, clouds = [], [], [], []
     for date in range(dates):
         truth, logits = rasters.speckled([seed, date // 2], *shape, classes, parcel=17)
         logits += np.float32(0.7 * draw.normal(size=logits.shape))
+        logits[:, :25, :40] = np.roll(logits[:, :25, :40], edits * date, 0)
         values = np.uint8(255 * rasters.softmax(logits)) if are_bytes else logits
         cloud = sea | blob(draw, shape, draw.choice([0, 0.3, 0.6]))
         mask = ~cloud if cloud.any() else None
@@ -116,6 +120,7 @@ def random_series(seed, smoothing=None, is_plain=False):
     pins = np.full((dates, *shape), HOLE)
     if maybe(0.5):
         given = np.where(draw.random(shape) < 0.01, draw.integers(classes, size=shape), HOLE)
+        given[10 : 10 + 9 * edits, 22:40] = edits % classes
         rasters.write("pins.tif", np.uint8(np.minimum(given + FIRST_CODE, HOLE)))
         date = draw.integers(dates) if maybe(0.6) else None
         pins[slice(None) if date is None else date] = given
@@ -329,7 +334,8 @@ def test_pins_that_contradict_the_rules_are_refused_with_their_place():
         ("a.tif b.tif --previous a.tif", "--hold"),
         ("a.tif b.tif --confidence sure.tif", "single date"),
         ("a.tif b.tif --trust-map trust.tif", "single date"),
-        ("a.tif b.tif --update", "single date"),
+        ("a.tif b.tif --update", "published no map"),
+        ("a.tif b.tif --update --changed pins", "single date"),
         ("a.tif b.tif --tighten", "tighten"),
         ("a.tif --previous b.tif", "never_becomes"),
         ("a.tif --change change.tif", "for a series"),

@@ -87,3 +87,17 @@ def test_a_time_axis_is_never_guessed_nor_turned_round():
     ]:
         with pytest.raises(seamline.BadInput, match=reason):
             seamline.label(model, **OPTIONS, **options)
+
+
+def test_arrays_take_a_correction():
+    logits, guides, pins = years()
+    logits, guides = np.tile(logits, 6), np.tile(guides, 6)
+    options = OPTIONS | {"time": 0, "dates": YEARS, "guide": guides, "tile": 32}
+    seamline.label(logits, "map-{date}.tif", **options)
+    before = np.stack([rasters.read(f"map-{year}.tif") for year in YEARS])
+    guides[1, :, :9, :9] = 50
+    pins = {2022: np.pad(pins, [(0, 0), (0, 350)], constant_values=255)}
+    result = seamline.label(logits, "map-{date}.tif", pins=pins, update=True, **options)
+    assert result.status == "converged" and result.report["update"]["changed_tiles"] == 1
+    after = np.stack([rasters.read(f"map-{year}.tif") for year in YEARS])
+    assert (after[1, 4:9, 5] == 7).all() and (after[..., 288:] == before[..., 288:]).all()

@@ -69,9 +69,9 @@ pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
     Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
-pub use output::{ClassCount, MeasureRequest, Measured, SquareCounts, class_counts};
+pub use output::{ClassCount, MeasureRequest, Measured, SquareCounts, class_counts, restore};
 pub use overflow::Overflow;
-pub use planning::{Change, Planned, UpdateRequest, plan_update};
+pub use planning::{Change, Planned, UpdateRequest, plan_series_update, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::cache::Reader as CacheReader;
 pub use seamline_raster::{FeatureReading, is_raster, may_have_a_recorded_owner, real_name, rects};
@@ -80,5 +80,5 @@ pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec, Traffic};
 pub use task::Task;
 pub use untyped::read_settings;
-pub use update::Update;
+pub use update::{SeriesUpdate, Update};
 pub use upload::{BLOB_BYTES_MAX, Blobs, NoBlobs, Upload};

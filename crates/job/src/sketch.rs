@@ -49,7 +49,7 @@ impl Sketch {
     /// An empty sketch whose first dot is at `corner`, and whose dots are `step` pixels apart. `None` if the result has
     /// no such layer.
     pub fn new(task: &Task, model: About, layer: Layer, corner: [u64; 2], step: u32) -> Option<Sketch> {
-        let (tiling, is_labeling) = (task.tiling(&model)?, matches!(task, Task::LabelGrid(_) | Task::LabelSeries(_)));
+        let (tiling, is_labeling) = (task.tiling(&model)?, task.goal() == crate::Goal::Label);
         if (layer == Layer::Gap && !is_labeling) || matches!(task, Task::UpdateGrid(_)) {
             return None;
         }

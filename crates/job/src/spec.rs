@@ -204,8 +204,10 @@ impl Spec {
     /// The names of the blobs that the cluster must keep for it.
     pub fn blobs(&self) -> Vec<String> {
         let mut names = self.source.blobs();
-        if let Task::UpdateGrid(update) = &self.task {
-            names.extend(update.blobs());
+        match &self.task {
+            Task::UpdateGrid(update) => names.extend(update.blobs()),
+            Task::UpdateSeries(update) => names.extend(update.blobs()),
+            _ => {}
         }
         names
     }
@@ -306,6 +308,7 @@ impl Spec {
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             let add_to_digest = match self.task {
                 Task::UpdateGrid(_) => seamline_grid_labeling::update::add_to_digest,
+                Task::UpdateSeries(_) => seamline_series::update::add_to_digest,
                 Task::GridMarginals(_) => seamline_grid_marginals::add_to_digest,
                 _ => seamline_grid_labeling::add_to_digest,
             };

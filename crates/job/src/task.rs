@@ -8,7 +8,7 @@ use seamline_region_graphs as regions;
 use serde::{Deserialize, Serialize};
 
 use crate::goal::{Goal, Settings, complete};
-use crate::update::{FetchBlob, IS_NAMED, PARENT_DIGEST, UPDATE, Update};
+use crate::update::{FetchBlob, IS_NAMED, PARENT_DIGEST, SeriesUpdate, UPDATE, Update};
 use crate::{About, Form, Model, Opened};
 
 /// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
@@ -31,6 +31,8 @@ pub enum Task {
     UpdateGrid(Update),
     /// Label all dates of a series.
     LabelSeries(LabelConfig),
+    /// Label them again, and keep the labels of earlier maps where the inputs are as they were.
+    UpdateSeries(SeriesUpdate),
 }
 
 impl Task {
@@ -44,7 +46,11 @@ impl Task {
             (Goal::Label, &Form::Grid(shape)) if dates > 1 => {
                 let mut config = settings.clone();
                 config.entry("tile").or_insert(seamline_series::tile_for(shape, dates).into());
-                complete(&config, "label a series").map(Task::LabelSeries)
+                let Some(plan) = config.remove(UPDATE) else {
+                    return complete(&config, "label a series").map(Task::LabelSeries);
+                };
+                let parts = Settings::from_iter([("config".into(), config.into()), ("plan".into(), plan)]);
+                complete(&parts, "update a series").map(Task::UpdateSeries)
             }
             (Goal::Label, &Form::Grid(shape)) => {
                 let (mut config, has_fractions) = (settings.clone(), model.fraction_bits.is_some_and(|bits| bits > 0));
@@ -84,7 +90,8 @@ impl Task {
     /// Its goal.
     pub fn goal(&self) -> Goal {
         match self {
-            Task::LabelGrid(_) | Task::UpdateGrid(_) | Task::LabelSeries(_) | Task::LabelGraph(_) => Goal::Label,
+            Task::LabelGrid(_) | Task::UpdateGrid(_) | Task::LabelGraph(_) => Goal::Label,
+            Task::LabelSeries(_) | Task::UpdateSeries(_) => Goal::Label,
             Task::LearnScenes(_) | Task::LearnGraph(_) => Goal::Learn,
             Task::GridMarginals(_) | Task::GraphMarginals(_) => Goal::Marginals,
         }
@@ -94,7 +101,7 @@ impl Task {
     pub(crate) fn tile(&self) -> u64 {
         match self {
             Task::LabelGrid(config) | Task::UpdateGrid(Update { config, .. }) => config.tile,
-            Task::LabelSeries(config) => config.tile,
+            Task::LabelSeries(config) | Task::UpdateSeries(SeriesUpdate { config, .. }) => config.tile,
             Task::LearnScenes(config) => config.tile(),
             Task::GridMarginals(config) => config.tile,
             Task::LabelGraph(_) | Task::GraphMarginals(_) | Task::LearnGraph(_) => 0,
@@ -104,6 +111,31 @@ impl Task {
     /// Its config, if it labels a grid.
     pub fn label_config(&self) -> Option<LabelConfig> {
         if let Task::LabelGrid(config) | Task::UpdateGrid(Update { config, .. }) = self { Some(*config) } else { None }
+    }
+
+    /// Its config, if it labels a series.
+    pub fn series_config(&self) -> Option<LabelConfig> {
+        if let Task::LabelSeries(config) | Task::UpdateSeries(SeriesUpdate { config, .. }) = self {
+            Some(*config)
+        } else {
+            None
+        }
+    }
+
+    /// The same from nothing, if it is an update.
+    pub fn afresh(&self) -> Task {
+        let labeling = self.label_config().map(Task::LabelGrid).or(self.series_config().map(Task::LabelSeries));
+        labeling.unwrap_or_else(|| self.clone())
+    }
+
+    /// If it is an update, this makes the settings of another update of the same map its own.
+    pub fn in_place_of(&self, mut settings: Settings) -> Option<Settings> {
+        match self {
+            Task::UpdateGrid(update) => return Some(update.in_place_of(settings)),
+            Task::UpdateSeries(update) => settings.insert(UPDATE.into(), serde_json::json!(update.plan)),
+            _ => return None,
+        };
+        Some(settings)
     }
 
     /// What a grid's scores are divided by in the bound that it reports.
@@ -148,6 +180,9 @@ impl Task {
                 Box::new(update.program(Labeling::new(grid, update.config)?.with_isa(isa), &about.map, fetch)?)
             }
             (Task::LabelSeries(config), Opened::Series(grids)) => Box::new(about.series(grids, *config)?),
+            (Task::UpdateSeries(update), Opened::Series(grids)) => {
+                Box::new(update.program(about.series(grids, update.config)?, fetch)?)
+            }
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
                 let survey = about.survey()?;
                 Learning::new(scenes, (survey.plan(), survey.focus.as_deref()), config, isa)?.into_program()

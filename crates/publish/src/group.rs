@@ -238,8 +238,10 @@ impl Draft {
             return Ok(Published::default());
         }
         let handover = text.and_then(|text| serde_json::from_slice(&text).ok()).filter(Handover::is_sound);
-        let Handover { writer, overwrite, source, contents, metadata, .. } =
+        let Handover { writer, overwrite, source, mut contents, metadata, .. } =
             handover.ok_or_else(|| self.log.unusable("the parts of its new version have been removed"))?;
+        // Its folder may be mounted elsewhere here.
+        contents.original.iter_mut().for_each(|it| it.place = self.log.layout.kept(it.place.file_name()));
         let mut draft = self.clone();
         (draft.terms, draft.source) = (Terms { writer, overwrite }, source);
         let metadata = metadata.into_iter().map(|(suffix, content)| (suffix, content.into())).collect();
@@ -279,6 +281,7 @@ impl Handover<Contents> {
     fn is_sound(&self) -> bool {
         self.metadata.keys().all(|suffix| files::is_suffix(suffix))
             && self.contents.parts.iter().all(|part| files::is_suffix(&part.suffix()))
+            && self.contents.original.iter().all(|it| files::is_suffix(&format!("/{}", it.place.file_name())))
             && self.source.bytes().all(|byte| byte.is_ascii_alphanumeric())
     }
 }

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::draft::{Contents, Draft, Original, Part, Published, Terms, Writer};
 use crate::files::{self, AUXILIARY, Files};
+use crate::group::Group;
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
 use crate::patching::{self, PACK_PREFIX, Pack};
@@ -133,17 +134,45 @@ impl Log {
 
     /// Publishes a copy of a kept version as the next one. The output stays its user's.
     pub fn restore(&self, kept: &Listed) -> Result<Published, OutputError> {
-        let version = kept.version.clone().unwrap_or_default();
-        let Author { user, job } = version.author.clone();
-        let writer = Writer { user, job, ..Writer::default() };
-        let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
-        if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
-            return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
+        Ok(Log::restore_together(&[(self, kept)])?.remove(0))
+    }
+
+    /// The same for several outputs, by one commit in the log of the first.
+    pub fn restore_together(all: &[(&Log, &Listed)]) -> Result<Vec<Published>, OutputError> {
+        let (mut drafts, mut sources) = (Vec::new(), Vec::new());
+        for &(log, kept) in all {
+            if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
+                return Err(log.unusable(format_args!("{} holds no whole map", kept.place)));
+            }
+            let version = kept.version.clone().unwrap_or_default();
+            let Author { user, job } = version.author.clone();
+            let writer = Writer { user, job, ..Writer::default() };
+            drafts.push(Draft::new(log.clone(), Terms { writer, overwrite: true }));
+            let found = log.storage.map(&kept.place, Detail::Sizes).map_err(|cause| log.failed(cause))?;
+            log.check_whole(&kept.place, &found)?;
+            sources.push((&kept.place, found, log.salvage(&version).map_err(|cause| log.failed(cause))?, version));
         }
-        let found = self.storage.map(&kept.place, Detail::Sizes).map_err(|cause| self.failed(cause))?;
-        self.check_whole(&kept.place, &found)?;
-        let Salvage { shared, spoilt } = self.salvage(&version).map_err(|cause| self.failed(cause))?;
-        draft.claim(self.position())?;
+        Group::claim(drafts.iter_mut().map(|draft| (draft.log.position(), draft)))?;
+        let group = Group::new(drafts.iter().cloned());
+        let publish = || {
+            let copy = |(draft, (map, found, salvage, version)): (&Draft, (_, _, _, Version))| {
+                draft.log.copy_version(map, found, salvage, &version, draft)
+            };
+            let contents = drafts.iter().zip(sources).map(copy).collect::<Result<Vec<_>, _>>()?;
+            group.commit(&Vec::from_iter(&contents), &|_, _| Ok(()))
+        };
+        publish().inspect_err(|_| group.abandon())
+    }
+
+    /// Fills a draft with a version that is kept at `map`, where these files have been `found`.
+    fn copy_version(
+        &self,
+        map: &Place,
+        mut found: Files,
+        Salvage { shared, spoilt }: Salvage,
+        version: &Version,
+        draft: &Draft,
+    ) -> Result<Contents, OutputError> {
         let contents = Contents {
             shared,
             parent: Some(self.tail.version()),
@@ -152,32 +181,26 @@ impl Log {
             mark: version.mark.clone(),
             ..Contents::default()
         };
-        let publish = |contents: Contents| {
-            // Only now, since it may have been edited while it was copied.
-            let found = self.storage.map(&kept.place, Detail::Tags).map_err(|cause| self.failed(cause))?;
-            let (found, written) = (files::stamps(&found), version.stamps.clone().unwrap_or_default());
-            let original = Original {
-                place: kept.place.clone(),
-                is_foreign: version.is_foreign || found.map != written.map,
-                has_foreign_sidecar: version.has_foreign_sidecar || found.sidecar != written.sidecar,
-            };
-            draft.commit(&Contents { original: Some(original), ..contents }, &|_| Ok(()))
+        let mut rebuilt = Vec::new();
+        if !spoilt.is_empty() {
+            rebuilt = draft.rebuild(map, &spoilt)?;
+            found.remove("");
+        }
+        let was_patched = patching::was_patched(&found);
+        let mut contents = self.copy(map, found, draft, contents)?;
+        if was_patched {
+            self.add_originals(map, version, draft, &mut contents)?;
+        }
+        contents.parts.extend(rebuilt);
+        // Only now, since it may have been edited while it was copied.
+        let found = self.storage.map(map, Detail::Tags).map_err(|cause| self.failed(cause))?;
+        let (found, written) = (files::stamps(&found), version.stamps.clone().unwrap_or_default());
+        let original = Original {
+            place: map.clone(),
+            is_foreign: version.is_foreign || found.map != written.map,
+            has_foreign_sidecar: version.has_foreign_sidecar || found.sidecar != written.sidecar,
         };
-        let write = || {
-            let (mut found, mut rebuilt) = (found, Vec::new());
-            if !spoilt.is_empty() {
-                rebuilt = draft.rebuild(&kept.place, &spoilt)?;
-                found.remove("");
-            }
-            let was_patched = patching::was_patched(&found);
-            let mut contents = self.copy(&kept.place, found, &draft, contents)?;
-            if was_patched {
-                self.add_originals(&kept.place, &version, &draft, &mut contents)?;
-            }
-            contents.parts.extend(rebuilt);
-            Ok(contents)
-        };
-        write().and_then(publish).inspect_err(|_| draft.abandon())
+        Ok(Contents { original: Some(original), ..contents })
     }
 
     /// Refuses a kept map that has lost any of its files or pieces.

@@ -110,9 +110,10 @@ impl Series {
         situation.action(turn.round, tolerance, false, is_its_turn)
     }
 
-    fn step(
+    pub(crate) fn step_with(
         &self,
         turn: Turn<'_, Self>,
+        is_held: bool,
         certificates: Option<&mut [Certificate]>,
     ) -> Result<Option<Step<Self>>, InputError> {
         let record = if turn.round == 0 {
@@ -123,7 +124,7 @@ impl Series {
             match self.action(&turn) {
                 Action::Sleep => return Ok(None),
                 Action::Wait => turn.record,
-                Action::Visit | Action::Lift => self.visit(&turn, certificates)?,
+                Action::Visit | Action::Lift => self.visit(&turn, is_held, certificates)?,
             }
         };
         Ok(Some(Step::<Self> { record, ..Default::default() }))
@@ -234,33 +235,60 @@ impl Algorithm for Series {
     }
 }
 
+/// A job whose visits can write down their multipliers.
+pub trait Certifiable: Algorithm {
+    /// What it labels.
+    fn series(&self) -> &Series;
+
+    /// [`Algorithm::advance`], with the certificates to write into, if any.
+    fn step(
+        &self,
+        turn: Turn<'_, Self>,
+        certificates: Option<&mut [Certificate]>,
+    ) -> Result<Option<Step<Self>>, InputError>;
+}
+
+impl Certifiable for Series {
+    fn series(&self) -> &Series {
+        self
+    }
+
+    fn step(
+        &self,
+        turn: Turn<'_, Self>,
+        certificates: Option<&mut [Certificate]>,
+    ) -> Result<Option<Step<Self>>, InputError> {
+        self.step_with(turn, false, certificates)
+    }
+}
+
 /// Runs the job again in this thread, up to the `bound_round` of its `done` event, and gives a certificate for each date.
 ///
 /// No multiplier between dates is needed: a checker finds each pixel's best history by the Viterbi algorithm.
-pub fn certify(series: &Series, bound_round: Round) -> Result<Vec<Certificate>, InputError> {
-    let (model, window) = (&series.model, series.tiling().shape().rect());
+pub fn certify(job: &impl Certifiable, bound_round: Round) -> Result<Vec<Certificate>, InputError> {
+    let (model, window) = (&job.series().model, job.series().tiling().shape().rect());
     let certificates =
         Vec::from_iter(model.dates.iter().map(|_| Certificate::new(model.unit.up, model.labels, window)));
-    let recorder = Wrapped(Recorder { series, certificates: certificates.into() });
-    let mut job = Lockstep::new(&recorder);
+    let recorder = Wrapped(Recorder { job, certificates: certificates.into() });
+    let mut replay = Lockstep::new(&recorder);
     for _ in 0..=bound_round {
-        job.step()?;
+        replay.step()?;
     }
     Ok(recorder.0.certificates.into_inner().expect("no round panicked"))
 }
 
-struct Recorder<'a> {
-    series: &'a Series,
+struct Recorder<'a, J> {
+    job: &'a J,
     certificates: Mutex<Vec<Certificate>>,
 }
 
-impl Wrapper for Recorder<'_> {
+impl<J: Certifiable> Wrapper for Recorder<'_, J> {
     fn inner(&self) -> &dyn seamline_model::Program {
-        self.series
+        self.job
     }
 
     fn advance(&self, turn: seamline_model::Turn<'_>) -> Result<Option<seamline_model::Step>, InputError> {
         let mut certificates = self.certificates.lock().expect("no round panicked");
-        Ok(self.series.step(Turn::decode(turn), Some(&mut certificates))?.map(Step::<Series>::encode))
+        Ok(self.job.step(Turn::decode(turn), Some(&mut certificates))?.map(Step::<J>::encode))
     }
 }

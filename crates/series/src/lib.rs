@@ -24,6 +24,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `series`, `job`, `visit`, `output` | The [`Series`] as a program, a tile's round, and what a client gets |
+//! | [`update`] | The same after an edit, which changes no label far from that |
 //! | `masks` | Labels that the scores rule out |
 //! | `seam` | What crosses a seam, and its terms of the sums |
 //! | `tile` | Message passing inside a tile, its labels and its bound |
@@ -62,9 +63,10 @@ mod palette;
 mod seam;
 mod series;
 mod tile;
+pub mod update;
 mod visit;
 
-pub use job::{certify, tile_for};
+pub use job::{Certifiable, certify, tile_for};
 pub use model::{Changes, DATES_MAX};
 pub use output::{decode_gap, decode_labels, digest_of, output_of_date};
 pub use seamline_grid_labeling::{Certificate, LabelConfig, add_to_digest, depth};

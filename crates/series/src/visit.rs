@@ -127,7 +127,13 @@ impl Series {
             grid.planes(Rect { height: 1, width: 1, ..rect }, &mut hole)?;
             note.ceiling += (hole.ceiling() << grid.score_shift()) * rect.area() as i64;
         }
-        self.seal(turn, turn.record.borders.clone(), note, &vec![vec![0; rect.area()]; self.model.dates.len()])
+        self.seal(
+            turn,
+            turn.record.borders.clone(),
+            note,
+            &vec![vec![0; rect.area()]; self.model.dates.len()],
+            output::NO_DATA,
+        )
     }
 
     /// Adds the digest, the offset and the output.
@@ -137,6 +143,7 @@ impl Series {
         borders: Vec<Border>,
         mut note: Note,
         labels: &[Vec<Label>],
+        fingerprint: u64,
     ) -> Result<RecordOf<Self>, InputError> {
         let rect = self.tiling().rect(turn.tile);
         let digests = labels.iter().enumerate().map(|(date, labels)| output::digest_of(rect, date, labels));
@@ -146,7 +153,7 @@ impl Series {
             _ => turn.record.note.offset,
         };
         let gap = note.inside.gap as f32 / (note.inside.energy - note.inside.gap).max(1) as f32;
-        Ok(Record { borders, note, output: output::encode(labels, gap) })
+        Ok(Record { borders, note, output: output::encode(labels, gap, fingerprint) })
     }
 
     fn effort_of(&self, turn: &Turn<'_, Self>) -> Effort {
@@ -157,10 +164,12 @@ impl Series {
         }
     }
 
-    /// It writes its multipliers into the `certificates`, if there are any.
+    /// It starts from the labels in its record, if there are any, and keeps those if it `is_held`. It writes its multipliers
+    /// into the `certificates`, if there are any.
     pub(crate) fn visit(
         &self,
         turn: &Turn<'_, Self>,
+        is_held: bool,
         certificates: Option<&mut [Certificate]>,
     ) -> Result<RecordOf<Self>, InputError> {
         let (model, rect, before) = (&self.model, self.tiling().rect(turn.tile), &turn.record.note);
@@ -179,8 +188,11 @@ impl Series {
             return Err(InputError::changed_near(&*model.dates[0], rect));
         }
         let last_labels = |date| output::decode_labels(&turn.record.output, rect, date).expect("an output of this job");
-        let start = (!is_first).then(|| Vec::from_iter((0..model.dates.len()).map(last_labels)));
+        let mut start =
+            (!turn.record.output.is_empty()).then(|| Vec::from_iter((0..model.dates.len()).map(last_labels)));
+        start.as_mut().filter(|_| is_first).map(|inherited| source.mend(inherited)).transpose()?;
         let mut tile = Tile::open(&source, start.as_deref())?;
+        tile.is_held = is_held && start.is_some();
         let beyond = others.map(|(end, trust)| Some((End::decode(&end, &mut tile.palettes)?, trust)));
         tile.join(beyond);
         tile.solve(self.effort_of(turn));
@@ -220,6 +232,6 @@ impl Series {
             let border_bytes = before.border_bytes + borders.iter().map(|border| border.end.len() as u64).sum::<u64>();
             Note { input_hash, border_bytes, pixel_sweeps: before.pixel_sweeps + tile.pixel_sweeps(), ..note }
         };
-        self.seal(turn, borders, note, &labels)
+        self.seal(turn, borders, note, &labels, source.fingerprint())
     }
 }

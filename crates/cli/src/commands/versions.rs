@@ -17,7 +17,7 @@ pub struct Arguments {
     #[arg(value_name = "OUT")]
     output: PathBuf,
 
-    /// Publish this version again. What it replaces is kept in turn
+    /// Publish this version again, in a series with all its dates. What it replaces is kept in turn
     #[arg(long, value_name = "VERSION")]
     restore: Option<String>,
 
@@ -55,7 +55,11 @@ pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure
             return Err(Failure::BadInput(format!("{} has no version {name}, only {}", log.place(), names.join(", "))));
         };
         if wanted.kept != Kept::Current {
-            log.restore(wanted)?;
+            for place in seamline_job::restore(&log, wanted)? {
+                terminal::note(printable(&format!(
+                    "warning: {place} stays, since that run has not written it, and may not fit the restored dates"
+                )));
+            }
             (_, versions) = read()?;
         }
     }

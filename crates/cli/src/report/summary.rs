@@ -50,14 +50,16 @@ pub fn of_ending(done: &Value) -> String {
         let [changed, woken, pixels] =
             ["changed_tiles", "woken_tiles", "changed_pixels"].map(|key| number(&update[key]));
         add("parent", format!("version {}, whose scale of contrast and rounding are kept", update["parent"]));
-        add(
-            "tiles",
-            format!("{changed} have changed, and {woken} woke, with a gap of {}", percent(&update["woken_gap"])),
-        );
+        let gap = update.get("woken_gap").map_or(String::new(), |gap| format!(", with a gap of {}", percent(gap)));
+        add("tiles", format!("{changed} have changed, and {woken} woke{gap}"));
         let [top, left, height, width] = ["top", "left", "height", "width"].map(|key| &update["extent"][key]);
         let place =
             if top.is_null() { String::new() } else { format!(", all in the window {top},{left},{height}x{width}") };
-        add("new labels", pixels + &place);
+        match update.get("changed_pixels") {
+            Some(_) => add("new labels", pixels + &place),
+            None if top.is_null() => {}
+            None => add("woken", format!("the window {top},{left},{height}x{width}")),
+        }
         if !update["first_undone"].is_null() {
             add("undone", format!("pins of the parent, in {} of its tiles", number(&update["undone_tiles"])));
         }

@@ -29,8 +29,7 @@ use seamline_model::codec::Packed;
 use seamline_model::{Effort, InputError, Needs, Record, Round, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
-use self::parent::Reach;
-pub use self::parent::{Cause, Inheritance, Origin, Parent, hull, within_reach};
+pub use self::parent::{Cause, Inheritance, Origin, Parent, Reach, hull, within_reach};
 pub use self::policy::{LISTED_MAX, add_to_digest};
 use self::policy::{UpdatePolicy, UpdateSums};
 use self::waking::Awake;

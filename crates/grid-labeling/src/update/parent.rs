@@ -169,11 +169,12 @@ impl OldLabels {
 
 /// What is left of the way that calls may go, up or down and to the left or right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Reach([u32; 2]);
+pub struct Reach([u32; 2]);
 
 impl Reach {
     const WHOLE: u32 = REACH_PIXELS as u32 * FLAT_FACTOR;
-    pub const NONE: Reach = Reach([0; 2]);
+    pub(super) const NONE: Reach = Reach([0; 2]);
+    /// That of a tile which has changed.
     pub const FULL: Reach = Reach([Reach::WHOLE; 2]);
 
     /// What a call takes of that.

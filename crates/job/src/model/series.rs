@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Rect, Shape, power_of_two};
-use seamline_raster::{Coverage, Legend, Provenance, Target, side_by_side, unclouded};
+use seamline_raster::{Calibration, Coverage, Legend, Provenance, Target, side_by_side, unclouded};
 use seamline_series::{Changes, LabelConfig, Series};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -79,6 +79,15 @@ impl About {
         }
         let units_in_a_nat = power_of_two(self.fraction_bits.unwrap_or(0).min(63) as i32);
         Ok(Changes { cost: (dates.change_cost * units_in_a_nat) as u64, forbidden })
+    }
+}
+
+impl Model {
+    /// Gives each date of a series the calibration of an earlier state of its files.
+    pub(crate) fn calibrate_dates(&mut self, calibrations: &[Calibration]) {
+        if let Model::Series(series) = self {
+            series.maps.iter_mut().zip(calibrations).for_each(|(map, &calibration)| map.calibrate(calibration));
+        }
     }
 }
 
@@ -192,6 +201,7 @@ impl SeriesModel {
             coverage: first.shape().map(|shape| Coverage::union(&coverages, shape.rect())).unwrap_or_default(),
             reading,
             calibration: Default::default(),
+            calibrations: maps().map(|map| map.calibration).collect(),
             dates: Some(self.dates.clone()),
             ..first.map.clone()
         };

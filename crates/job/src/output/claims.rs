@@ -42,7 +42,11 @@ impl Beginning {
 
     /// That of OUT.
     pub(crate) fn log(&self) -> Result<&Log, OutputError> {
-        self.0.as_ref().map(|logs| &logs[0]).map_err(|error| OutputError::Unusable(error.to_string()))
+        Ok(&self.logs()?[0])
+    }
+
+    pub(crate) fn logs(&self) -> Result<&[Log], OutputError> {
+        self.0.as_deref().map_err(|error| OutputError::Unusable(error.to_string()))
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use seamline_io::OutputError;
 use seamline_model::Rect;
-use seamline_publish::Log;
+use seamline_publish::{Log, Version};
 use serde_json::{Value, json};
 
 use super::draft::DATE;
@@ -45,10 +45,30 @@ impl Question {
         names.push(self.name_of_answer(report));
         about[LINEAGE] = names.into();
     }
+
+    /// The version in a log from which the answer with this report follows, if it is an update of the `parent`'s answer.
+    ///
+    /// The update of a series is whole by itself, so it may replace any other map, but for another update of that parent.
+    pub fn predecessor(&self, report: &Value, parent: &str, log: &Log) -> Result<Option<Version>, OutputError> {
+        let Some(version) = log.current() else { return Ok(None) };
+        let names = lineage(&version.about);
+        if names.last().is_some_and(|last| last == parent || *last == self.name_of_answer(report)) {
+            return Ok(Some(version.clone()));
+        } else if names.iter().any(|name| name == parent) {
+            let (path, by) = (log.place().to_string(), version.author.to_string());
+            return Err(OutputError::Overtaken { path, by, since: "this update began" });
+        }
+        Ok(None)
+    }
 }
 
 fn lineage(about: &Value) -> &[Value] {
     about[LINEAGE].as_array().map_or(&[], Vec::as_slice)
+}
+
+/// That of the version whose commit has recorded this.
+pub(crate) fn name_of_last_answer(about: &Value) -> Option<&str> {
+    lineage(about).last()?.as_str()
 }
 
 /// The files of an answer that need not be written again.

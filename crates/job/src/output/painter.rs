@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::confidence::{Confidence, MeasureRequest, Measured};
 use super::proof::{SectionWriter, pixels_with_data};
+use super::solution::SolutionWriter;
 use super::{Layer, Part, garbled};
 use crate::{About, Spec, Task, Window};
 
@@ -67,6 +68,8 @@ pub struct Canvas<'a> {
     labels: Vec<u8>,
     tiles_come: usize,
     section: Option<SectionWriter>,
+    /// With the piece.
+    solution: Option<(SolutionWriter, Rect)>,
 }
 
 impl Piece {
@@ -116,7 +119,7 @@ impl Painter {
         let chunk_bytes = self.output(piece).map_or(0, |output| output.chunk_bytes());
         let pixel_bytes = match self.task {
             Task::LabelGrid(_) => 1,
-            Task::LabelSeries(_) => 4 * size_of::<f32>(),
+            Task::LabelSeries(_) | Task::UpdateSeries(_) => 4 * size_of::<f32>(),
             _ => size_of::<f32>() * self.task.depth(self.tiling.shape().labels),
         };
         OVERHEAD_BYTES
@@ -142,7 +145,7 @@ impl Painter {
         let misfit = || OutputError::Unusable("the result has no such piece; is the client this version?".into());
         let window = piece.layer.window(&self.model)?;
         let shape = self.tiling.shape();
-        let is_series = matches!(self.task, Task::LabelSeries(_));
+        let is_series = self.task.series_config().is_some();
         if !Window(window).fits(shape.height, shape.width)
             || is_series != piece.layer.part.is_some()
             || (is_series && piece.is_confidence())
@@ -190,6 +193,9 @@ impl Painter {
         let section = |config| SectionWriter::new(config, self.tiling, piece.rect, self.prover.get().cloned());
         Ok(Canvas {
             section: self.task.label_config().filter(|_| output.has_proof).map(section),
+            solution: output
+                .has_solution
+                .then(|| (SolutionWriter::new(self.tiling, output.product.piece_side()), piece.rect)),
             painter: self,
             _reader: cache::Reader::new(self.reading_bytes),
             layer: &piece.layer,
@@ -231,6 +237,7 @@ impl Canvas<'_> {
         let garbled = || garbled(&self.layer.path, tile);
         match self.layer.part {
             Some(Part::Date(date)) => {
+                self.solution.iter_mut().for_each(|(solution, _)| solution.add(&model.map, tile, output));
                 return self.encode(rect, &model.map.decode_date(output, rect, date).ok_or_else(garbled)?, emit);
             }
             Some(Part::Change) => {
@@ -305,6 +312,9 @@ impl Canvas<'_> {
     /// Ends the piece, once all its tiles have come.
     pub fn finish<E>(self, emit: &mut impl FnMut(Block) -> Result<(), E>) -> Result<(), E> {
         assert!(self.encoder.is_complete(), "a partial result must never be published");
+        if let Some((solution, piece)) = self.solution {
+            return emit(Block::section(solution.section(piece), 0));
+        }
         let Some(section) = self.section else { return Ok(()) };
         if let Some(prover) = &section.prover {
             self.painter.prover.get_or_init(|| prover.clone());

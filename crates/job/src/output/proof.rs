@@ -272,7 +272,7 @@ pub(super) fn flat_heads(version: &Parent) -> Result<Option<Vec<(Corner, Leaf)>>
 }
 
 /// Writes some extras of a version.
-fn put(version: &seamline_publish::Draft, extras: &[(String, Bytes)]) -> Result<Vec<Part>, OutputError> {
+pub(super) fn put(version: &seamline_publish::Draft, extras: &[(String, Bytes)]) -> Result<Vec<Part>, OutputError> {
     const AT_ONCE: usize = 64;
     version.make_room_for(&Part::InPlace(Area::Extras, INDEX.into()))?;
     side_by_side(extras, AT_ONCE, |(name, content)| {

@@ -26,7 +26,7 @@ pub(crate) const RESULT: &str = "result";
 
 /// By this one it names the claim of its OUT, so that a confidence can be told to be that of a map. Two runs may have the
 /// same result, and yet another confidence.
-pub(super) const RUN: &str = "run";
+pub(crate) const RUN: &str = "run";
 
 /// By this one it records the [name](name_of) of the update that has made it.
 pub(super) const UPDATE: &str = "update";

@@ -2,6 +2,7 @@
 
 mod named;
 mod refusals;
+mod series;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use crate::output::{Corner, Index, PublishedLabels, RESULT, Tree, check_unedited
 use crate::update::{IS_NAMED, PARENT_DIGEST, Plan, TileSet, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Focus, Goal, Model, Settings, Task};
 pub use named::Change;
+pub use series::plan_series_update;
 
 /// The heirs of about so many pixels make a batch, unless there would be too many batches.
 const BATCH_PIXELS: u64 = 4 << 20;

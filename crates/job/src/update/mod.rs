@@ -1,6 +1,8 @@
 //! An update as a job: the few tiles that take part in it, and the blobs in which they find what they inherit.
 
 mod members;
+pub(crate) mod section;
+mod series;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -14,6 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::Packed;
 pub(crate) use members::{Members, TileSet};
+pub(crate) use series::SeriesPlan;
+pub use series::SeriesUpdate;
 
 /// The key of a request's settings that makes it an update.
 pub(crate) const UPDATE: &str = "update";
@@ -72,9 +76,15 @@ fn senseless() -> InputError {
     InputError::Invalid("the update's description makes no sense; submit it again".into())
 }
 
+fn fetch_joined(fetch: &FetchBlob, names: &[String]) -> Result<Bytes, InputError> {
+    let out_of_reach =
+        |why| InputError::Unreadable(format!("a part of the map that is updated is out of reach: {why}"));
+    Ok(names.iter().map(|name| fetch(name)).collect::<Result<Vec<_>, _>>().map_err(out_of_reach)?.concat().into())
+}
+
 impl Update {
     /// Makes the settings of another update of the same map those of this one.
-    pub fn in_place_of(&self, mut settings: crate::Settings) -> crate::Settings {
+    pub(crate) fn in_place_of(&self, mut settings: crate::Settings) -> crate::Settings {
         settings.insert(UPDATE.into(), serde_json::json!(self.plan));
         settings.extend(self.parent_digest.clone().map(|digest| (PARENT_DIGEST.into(), digest.into())));
         settings.remove(IS_NAMED);
@@ -128,10 +138,7 @@ impl Batches {
         if let Some((_, batch)) = self.kept.lock().unwrap().iter().find(|(other, _)| *other == number) {
             return Ok(batch.clone());
         }
-        let blobs = self.plan.batches.get(number as usize).ok_or_else(senseless)?.iter().map(|name| (self.fetch)(name));
-        let out_of_reach =
-            |why| InputError::Unreadable(format!("a part of the map that is updated is out of reach: {why}"));
-        let batch = Bytes::from(blobs.collect::<Result<Vec<_>, _>>().map_err(out_of_reach)?.concat());
+        let batch = fetch_joined(&self.fetch, self.plan.batches.get(number as usize).ok_or_else(senseless)?)?;
         let mut kept = self.kept.lock().unwrap();
         kept.push_front((number, batch.clone()));
         kept.truncate(BATCHES_KEPT);

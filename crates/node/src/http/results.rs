@@ -92,7 +92,7 @@ impl Decoder {
 pub(super) fn no_labels(job: JobId, task: &Task) -> Error {
     Error::Invalid(match task {
         Task::UpdateGrid(_) => format!("job {job} is an update, so its labels are only in the map that it updates"),
-        Task::LabelSeries(_) => {
+        Task::LabelSeries(_) | Task::UpdateSeries(_) => {
             format!("job {job} labels a series; use seamline fetch, which writes a map for each date")
         }
         _ => format!("job {job} does not label a grid; use seamline fetch"),

@@ -114,7 +114,7 @@ pub struct Contents {
     #[serde(default)]
     pub is_patch: bool,
     /// The kept version of which it is a copy.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original: Option<Original>,
     /// Whether its job ended without converging. No number of such versions lets the last other one expire.
     pub is_provisional: bool,
@@ -128,6 +128,7 @@ pub struct Contents {
 }
 
 /// A kept version that is being brought back.
+#[derive(Serialize, Deserialize)]
 pub struct Original {
     pub(crate) place: Place,
     /// These two are as in [`Version`].

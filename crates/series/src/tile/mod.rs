@@ -52,6 +52,8 @@ pub(crate) struct Tile<'a> {
     trial: Labels,
     /// Whether the labels are more than some allowed histories.
     has_labels: bool,
+    /// Whether it keeps the labels that it was opened with, and only looks for a bound.
+    pub is_held: bool,
     marks: Vec<Mark>,
     room: Room,
     /// How many more planes its cells may have.
@@ -112,6 +114,7 @@ impl<'a> Tile<'a> {
             labels: Labels::new(layout.cells(), dates),
             trial: Labels::new(0, dates),
             has_labels: labels.is_some(),
+            is_held: false,
             marks: vec![Mark::Same; source.rect.area()],
             room: Room::new(model),
             spare_planes: planes_max(layout, dates, model.labels),

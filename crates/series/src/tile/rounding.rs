@@ -120,12 +120,14 @@ impl Tile<'_> {
 
     /// Improves the labels of some cells, which are in ascending order, or gives a tile its first.
     pub(super) fn round(&mut self, which: &[usize]) {
-        self.choose(which, Way::Forward, true);
-        self.choose(which, Way::Backward, false);
-        if std::mem::replace(&mut self.has_labels, true) {
-            self.fuse(which);
-        } else {
-            self.labels.clone_from(&self.trial);
+        if !self.is_held {
+            self.choose(which, Way::Forward, true);
+            self.choose(which, Way::Backward, false);
+            if std::mem::replace(&mut self.has_labels, true) {
+                self.fuse(which);
+            } else {
+                self.labels.clone_from(&self.trial);
+            }
         }
         which.iter().for_each(|&index| self.outdate(index));
     }

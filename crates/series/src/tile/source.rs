@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use seamline_model::planes::{Block, Costs, Rim, SIDE};
+use seamline_model::report::Digest;
 use seamline_model::simd::Simd;
 use seamline_model::{InputError, Label, Planes, Rect, vectorised};
 
@@ -12,6 +13,7 @@ use super::cell::{Cell, Slot};
 use crate::lanes::{LANES, Words, splat, transpose};
 use crate::layout::{Layout, Pixel, Run, Way};
 use crate::model::{BAN, CLIP, Model};
+use crate::output::NO_DATA;
 
 /// A rest's cost is read in 16 bits, which lack so many of a word's.
 pub(super) const ROUGH_BITS: u32 = 8;
@@ -57,6 +59,29 @@ impl<'a> Source<'a> {
         self.planes
             .iter()
             .fold(0, |hash, planes| hash.rotate_left(7).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ planes.hash())
+    }
+
+    /// The same for an update. It covers the pins too, and is the same for all rectangles without data.
+    pub fn fingerprint(&self) -> u64 {
+        if !self.planes[0].scores.holes().contains(&false) {
+            return NO_DATA;
+        }
+        let pins = Vec::from_iter(self.pins.iter().flat_map(|pin| [pin.is_some().into(), pin.unwrap_or(0)]));
+        Digest::of(&self.hash().to_le_bytes(), &pins).0[0] as u64 | 1
+    }
+
+    /// Makes the labels of an earlier input obey its own holes and pins.
+    pub fn mend(&self, labels: &mut [Vec<Label>]) -> Result<(), InputError> {
+        let holes = self.planes[0].scores.holes();
+        for labels in &mut *labels {
+            labels.iter_mut().zip(&holes).for_each(|(label, &is_hole)| *label = if is_hole { 0 } else { *label });
+        }
+        self.pinned(|(y, x), pins, history| {
+            let pixel = y * self.rect.width + x;
+            if labels.iter().zip(pins).any(|(labels, pin)| pin.is_some_and(|pin| pin != labels[pixel])) {
+                labels.iter_mut().zip(history).for_each(|(labels, &label)| labels[pixel] = label);
+            }
+        })
     }
 
     /// The score of a labeling without any energy, in the grids' units.

@@ -2,11 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use seamline_grid_labeling::{LabelConfig, Labeling, certify, certify_until};
 use seamline_io::{CertificateFile, Finished, OutputError, Size};
 use seamline_job::{Model, PlainFile, Task};
 use seamline_model::{Needs, Program, Round, Tiling};
 use seamline_series::Series;
+use seamline_series::update::Updating;
 use serde_json::Value;
 
 use crate::commands::open_grid;
@@ -25,18 +27,23 @@ pub struct Certificate {
 enum Method {
     Replay(Box<Labeling>),
     ReplaySeries(Box<Series>),
-    /// An update cannot be replayed, since the inputs of its parent are gone. Its bound is proved anew by one of these,
+    ReplaySeriesUpdate(Box<Updating>),
+    /// That of one map cannot be replayed, since the inputs of its parent are gone. Its bound is proved anew by one of these,
     /// which have ever tighter tolerances and run only until their own bound is as good.
     Anew(Vec<Labeling>),
 }
 
 impl Method {
-    /// With the job's own program's tiles and needs.
-    fn of(model: &Model, task: &Task) -> Result<(Method, Tiling, Needs), Failure> {
-        if let Task::LabelSeries(config) = task {
-            let series = model.about().series(model.open()?.grids().to_vec(), *config)?;
+    /// With the job's own program's tiles and needs. `blobs` are those of an update's plan.
+    fn of(model: &Model, task: &Task, blobs: &[Bytes]) -> Result<(Method, Tiling, Needs), Failure> {
+        if let Some(config) = task.series_config() {
+            let series = model.about().series(model.open()?.grids().to_vec(), config)?;
             let (tiling, needs) = (series.tiling(), series.needs());
-            return Ok((Method::ReplaySeries(series.into()), tiling, needs));
+            let method = match task {
+                Task::UpdateSeries(update) => Method::ReplaySeriesUpdate(update.program_with(series, blobs)?.into()),
+                _ => Method::ReplaySeries(series.into()),
+            };
+            return Ok((method, tiling, needs));
         }
         let Some(config) = task.label_config() else {
             return Err(Failure::BadInput("--certificate is for the labeling of a grid; leave it out".into()));
@@ -66,11 +73,11 @@ impl Certificate {
     pub fn claim(
         path: &Path,
         place: Result<PlainFile, OutputError>,
-        model: &Model,
-        task: &Task,
+        (model, task): (&Model, &Task),
+        blobs: &[Bytes],
         memory: Size,
     ) -> Result<Certificate, Failure> {
-        let (method, tiling, needs) = Method::of(model, task)?;
+        let (method, tiling, needs) = Method::of(model, task, blobs)?;
         let dates = model.about().map.dates.map(|dates| dates.names.len());
         let file = CertificateFile::create(path, tiling.shape(), dates).map_err(Failure::from);
         let multipliers = CertificateFile::bytes(tiling.shape(), dates);
@@ -97,7 +104,8 @@ impl Certificate {
         let round = || done["bound_round"].as_u64().expect("the controller names it") as Round;
         let proofs = match &self.method {
             Method::Replay(labeling) => vec![certify(labeling, round())?],
-            Method::ReplaySeries(series) => seamline_series::certify(series, round())?,
+            Method::ReplaySeries(series) => seamline_series::certify(&**series, round())?,
+            Method::ReplaySeriesUpdate(update) => seamline_series::certify(&**update, round())?,
             Method::Anew(provers) => {
                 vec![provers.iter().find_map(|it| certify_until(it, is_enough).transpose()).ok_or_else(|| {
                     Failure::Failed(

@@ -304,7 +304,7 @@ impl JobOptions {
             let needs_one_date = [
                 ("confidence", files.confidence.is_some()),
                 ("trust-map", files.trust_map.is_some()),
-                ("update", files.update),
+                ("changed", !files.changed.is_empty()),
             ];
             refuse_any(&needs_one_date, "is for a single date, and not for a series; leave it out")?;
         } else {

@@ -1,6 +1,6 @@
 //! `--update`: plans it, and tells the user what they might not expect.
 
-use seamline_job::{Beginning, InPlace, Model, Planned, Reading, Task, UpdateRequest, plan_update};
+use seamline_job::{Beginning, InPlace, Model, Planned, Reading, Task, UpdateRequest, plan_series_update, plan_update};
 use seamline_node::Client;
 use seamline_node::api::{BestView, Error, JobId};
 use serde_json::json;
@@ -31,14 +31,13 @@ impl JobOptions {
     ) -> Result<Option<Outcome>, Failure> {
         let Some(to) = self.files.destination().filter(|_| self.files.update && !self.dry_run) else { return Ok(None) };
         let Some((job, best)) = self.finished_job(client)? else { return Ok(None) };
-        let Task::UpdateGrid(earlier) = &best.task else { return Ok(None) };
+        let Some(earlier) = best.task.in_place_of(settings.clone()) else { return Ok(None) };
         // A node that has published an upload could note nothing of its files, but the cluster knows them by a hash.
-        let is_known_to_the_cluster =
-            || match client.submit(&self.request(model, &earlier.in_place_of(settings.clone()))) {
-                Err(Error::Invalid(_) | Error::Unreadable(_) | Error::NotFound(_)) => Ok(false),
-                submitted => submitted.map(|it| it == job),
-            };
-        if Some(earlier.config) != task.label_config() {
+        let is_known_to_the_cluster = || match client.submit(&self.request(model, &earlier)) {
+            Err(Error::Invalid(_) | Error::Unreadable(_) | Error::NotFound(_)) => Ok(false),
+            submitted => submitted.map(|it| it == job),
+        };
+        if best.task.afresh() != task.afresh() {
             return Ok(None);
         }
         let in_place = match to.holds_update(&best.task, best.report_for_files())? {
@@ -46,8 +45,9 @@ impl JobOptions {
             None => to.holds_answer(&best.task, &best.model, best.report_for_files())?,
         };
         let Some(in_place) = in_place else { return Ok(None) };
-        // The plan compares the inputs with those of the map at OUT, which says nothing of an earlier update's.
-        let is_repeat = match in_place.is_updated {
+        // The plan compares the inputs with those of the map at OUT, which says nothing of an earlier update's. That of a series
+        // compares nothing.
+        let is_repeat = match in_place.is_updated || task.series_config().is_some() {
             true => is_known_to_the_cluster()?,
             false => *has_same_inputs || (self.on.cluster.is_some() && is_known_to_the_cluster()?),
         };
@@ -84,6 +84,9 @@ impl JobOptions {
         let Some(beginning) = beginning.filter(|_| files.update) else {
             return Ok((with_focus(None)?, Planned { settings: settings.clone(), ..Planned::default() }));
         };
+        if reading.series.is_series() {
+            return plan_series_update(beginning, settings, with_focus(None)?);
+        }
         let needs_whole_model = [&files.confidence, &files.trust_map, &files.certificate].iter().any(|it| it.is_some());
         let (changes, threads) = (&files.changed, self.threads());
         plan_update(UpdateRequest { beginning, settings, changes, needs_whole_model, threads }, with_focus)

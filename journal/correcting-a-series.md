@@ -1,0 +1,30 @@
+# Correcting a series
+<!-- Data in and out: How a series takes `--update` without a kept proof, and how all its dates are restored together -->
+
+## The problem
+
+A reviewer pins one field in one year. To run the series again gives a true answer, but not the delivered one: the job may end in another round, and a changed guide has another scale of contrast, so labels change all over the map.
+A single date has [a proof that it keeps](a-map-that-keeps-its-proof.md), from which an update wakes a few tiles. A series had none.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| The single date's design: packed seams, a tree of terms, members, and patched files | It alone costs what it changes. It needs a packing of a series' seams, a prover, and merging from a parent across dates, so over a thousand lines. Not built |
+| Keep every tile's last record, and resume from those | The seams take about 0.19 bytes for a pixel and date by `usual_record_bytes`, several times the maps, and every series would pay that. All input would still be read, and all maps written. Not built |
+| Solve a window whose rim is pinned to the maps | It proves only the best labeling with that rim, so the gap would not be the whole series' |
+| Run it again, and paste the old labels back in far from the edit | The pasted rim can break `never_beside` and leave small patches |
+| **Keep the solver's labels and a fingerprint for each tile, hold the far tiles to those, and prove everything anew** | Chosen |
+
+The chosen one is an ordinary series in which most tiles may not change their labels. Their sweeps still raise the bound, and their labels are scored on the new model. So **no figure rests on anything that the parent has left,** and a damaged or foreign solution could only make the map worse, with a true gap.
+Merging, holes, uploads, the writers, the one commit and the certificate needed no new case.
+
+- **Content decides what has changed.** In round 0 each tile hashes its planes and its pins. No file's time or version is compared, so there is no `--changed`.
+- **The maps are not read.** After `--min-area` they are not the solver's labels, and to hold those would never converge. The solver's outputs lie among the first map's extras instead. The same labels merge in the same way, so far patches stay too.
+- **A changed tile starts from its old labels,** once they obey its new pins and holes. Its four neighbours are free from round 1. Calls go on from there by the single date's `Reach`, but only to tiles that are in debt.
+- **An update is whole by itself,** so `fetch` can write it anywhere. It only may not replace another update of its parent, which the lineage tells.
+
+## Restoring
+
+`versions --restore` brought back one date, which could then break `never_becomes` with the others. Each commit of a series now records its siblings' paths from their common folder. A restore finds the same run's version of each, and publishes them by [one commit](one-commit-for-all-outputs.md).
+If one of them has expired, it refuses. A date that a later run has added has no such version, so it stays, and the command names it.

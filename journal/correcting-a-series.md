@@ -24,6 +24,20 @@ Merging, holes, uploads, the writers, the one commit and the certificate needed 
 - **A changed tile starts from its old labels,** once they obey its new pins and holes. Its four neighbours are free from round 1. Calls go on from there by the single date's `Reach`, but only to tiles that are in debt.
 - **An update is whole by itself,** so `fetch` can write it anywhere. It only may not replace another update of its parent, which the lineage tells.
 
+## What it gains, and what it costs
+
+At the four testing places of `benches/yearly_maps.py`, one year got 4,200 pinned pixels and another guide in the first tile. The second set of runs has `--smoothing 5 --sharpness 8 --tile 128`. *Far* labels lie outside the first 512 rows and columns. Times are processor seconds, from single runs at a load of over 100 on 32 cores.
+
+| | Far labels that change | Last round | Gap, % | Seconds |
+|---|---|---|---|---|
+| The defaults, run again | 438, 19, 438, 0 | 1, 1, 1, 1 | 0.064, 0.053, 0.071, 0.035 | 3.8, 2.1, 3.1, 1.9 |
+| The defaults, updated | 0, 0, 0, 0 | 1, 1, 1, 1 | 0.072, 0.051, 0.078, 0.040 | 3.8, 2.1, 2.9, 1.9 |
+| The second set, run again | 3,471, 52, 277, 0 | 3, 3, 2, 2 | 0.055, 0.059, 0.079, 0.049 | 10.3, 4.3, 5.2, 2.5 |
+| The second set, updated | 0, 0, 0, 0 | 1, 1, 1, 1 | 0.096, 0.088, 0.092, 0.053 | 6.2, 3.4, 4.7, 3.0 |
+
+So **an update saves no time,** where a single date's costs under a hundredth of its job. It reads its input twice, and its client holds the whole solution and sends it to the nodes. That solution takes 0.35 to 0.63 times the room of the maps, for every series.
+We had feared that held labels would keep the bound from closing. None of these runs stalled, but a parent that has stalled stays so, since its poor tiles are held too.
+
 ## Restoring
 
 `versions --restore` brought back one date, which could then break `never_becomes` with the others. Each commit of a series now records its siblings' paths from their common folder. A restore finds the same run's version of each, and publishes them by [one commit](one-commit-for-all-outputs.md).

@@ -69,7 +69,8 @@ pub(super) async fn geotiff(
 ) -> Result<Response, Error> {
     let (window, best) = (wanted.window.as_deref().map(str::parse).transpose()?, service.best(job).await?);
     let date = place_of_date(&best.model, wanted.date.as_deref())?;
-    let is_one_map = matches!((&best.task, date), (Task::LabelGrid(_), _) | (Task::LabelSeries(_), Some(_)));
+    let is_one_map =
+        matches!((&best.task, date), (Task::LabelGrid(_), _) | (Task::LabelSeries(_) | Task::UpdateSeries(_), Some(_)));
     let Some(shape) = best.model.shape().filter(|_| is_one_map) else {
         return Err(no_labels(job, &best.task));
     };

@@ -2,7 +2,7 @@
 
 use seamline_io::memory::Admitted;
 use seamline_model::report::Digest;
-use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, TileId, Turn, curve};
+use seamline_model::{Decision, Grid, InputError, Needs, Order, Program, Round, Step, TileId, Turn, curve};
 use seamline_raster::{Visit, cache};
 use serde_json::{Map, Value};
 
@@ -31,6 +31,8 @@ pub(crate) struct Sourced {
     pub cache_bytes: u64,
     /// The requests for a tile that is read by itself.
     pub tile_requests: u64,
+    /// See [`Needs::order`].
+    pub order: Order,
     /// The memory of its weights, and of a model that is held whole.
     pub held_bytes: u64,
     /// That of the headers and the lists of files which the model keeps.
@@ -164,6 +166,9 @@ impl seamline_model::Wrapper for Sourced {
         };
         let fetch_micros = self.tile_requests.saturating_mul(REQUEST_MICROS);
         let open_bytes = needs.open_bytes.saturating_add(beside_solver);
-        Needs { workspace_bytes, open_bytes, cache_bytes: self.cache_bytes, fetch_micros, ..needs }
+        let (cache_bytes, order) = (self.cache_bytes, self.order);
+        // Only among consecutive numbers are hosts sure to be few.
+        let host_border_bytes = if order == Order::ByNumber { needs.host_border_bytes } else { 0 };
+        Needs { workspace_bytes, open_bytes, cache_bytes, fetch_micros, order, host_border_bytes, ..needs }
     }
 }

@@ -322,6 +322,9 @@ impl Spec {
         if let Some(update) = update {
             program = Box::new(Members { program, members: update.members().clone() });
         }
+        // The members of an update may be no whole grid.
+        let tiling = self.task.tiling(&about).filter(|tiling| tiling.tiles() == program.tiles());
+        let order = self.source.shared().zip(tiling).map(|(model, tiling)| model.order(tiling)).unwrap_or_default();
         let is_read_as_float32 = about.is_read_as_float32;
         let program = Wrapped(Sourced {
             program,
@@ -332,7 +335,8 @@ impl Spec {
             findings: about.findings(),
             reading_bytes,
             cache_bytes,
-            tile_requests: self.source.shared().map_or(0, |model| model.requests(Pass::OneBlock)),
+            tile_requests: self.source.shared().map_or(0, |model| model.requests(Pass::OneTile)),
+            order,
             held_bytes,
             admitted,
             lookahead: Default::default(),

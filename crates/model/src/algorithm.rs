@@ -6,7 +6,8 @@ use bytes::Bytes;
 use crate::InputError;
 use crate::codec::Codec;
 use crate::controller::{self, Policy, Sum};
-use crate::program::{self, Decision, Effort, Needs, Program, Record, Round, TileId};
+use crate::program::{self, Decision, Effort, Needs, Program, Record, Round};
+use crate::tiling::TileId;
 
 /// Whatever implements this is a [`Program`], whose documentation states the rules that these methods keep.
 ///

@@ -6,6 +6,7 @@
 //! | [`algorithm`], [`controller`] | The typed layer that solvers implement, and what ends and reports their jobs |
 //! | `lockstep` | The plainest way to run one |
 //! | `grid`, `dense`, `tiling` | The grid model, one that is held in memory, and its tiles |
+//! | `order` | In which order tiles are run and shared out |
 //! | [`planes`] | A grid's values as solvers get them, and the quantiser that makes words of them |
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image`, `sample` | Features and annotations, to learn from; how to find an image's data |
@@ -30,6 +31,7 @@ mod grid;
 mod image;
 mod lockstep;
 pub mod math;
+mod order;
 mod program;
 mod sample;
 mod tiling;
@@ -42,9 +44,10 @@ pub use grid::{KNEE, MARKED, OFFSET_BITS, Remainders, SCORE_SHIFT_MAX, STRETCHED
 pub use grid::{curve, in_offset_units, out_of_reach, planes, power_of_two};
 pub use image::{Image, Pixels, Scene, UNLABELED, is_nodata_code};
 pub use lockstep::{Lockstep, inbox};
-pub use program::{Decision, Effort, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
+pub use order::Order;
+pub use program::{Decision, Effort, Needs, OwnedTurn, Program, Record, Round, Step, Turn};
 pub use sample::Sampler;
 pub use simd::{Isa, Level};
-pub use tiling::Tiling;
+pub use tiling::{TileId, Tiling};
 pub use wild::tame_range;
 pub use wrapper::{Wrapped, Wrapper};

@@ -18,11 +18,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::InputError;
-
-/// A tile's number, from 0. Tiles with close numbers lie close together, so a range of them has a short border.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TileId(pub u32);
+use crate::{InputError, Order, TileId};
 
 /// A round's number, from 0.
 pub type Round = u32;
@@ -147,6 +143,9 @@ pub struct Needs {
     /// What the requests for one tile's input cost a node that does not have it, as the time of a core of the same price.
     #[serde(default)]
     pub fetch_micros: u64,
+    /// The order of tiles in which its input is cheapest to read. A stored job's shards and logs are in this order.
+    #[serde(default)]
+    pub order: Order,
     /// Memory that the program holds for as long as it is open, whether or not it is called. It may differ a little
     /// from one node to the next.
     pub open_bytes: u64,

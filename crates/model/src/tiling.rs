@@ -5,7 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grid, InputError, LABELS_MAX, Rect, Shape, Side, TileId};
+use crate::{Grid, InputError, LABELS_MAX, Rect, Shape, Side};
+
+/// A tile's number, from 0. Tiles with close numbers lie close together, so a range of them has a short border.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TileId(pub u32);
 
 /// The tiles of a grid. Those of the last row and column may be smaller.
 ///

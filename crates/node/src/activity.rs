@@ -12,7 +12,7 @@ use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
-use seamline_model::{Round, TileId, Tiling};
+use seamline_model::{Order, Round, Tiling};
 use seamline_protocol::{JobId, TileProgress};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -115,9 +115,10 @@ impl Observer {
         // A node that has not heard of the last commit yet tells of the round before.
         let round = parts.clone().map(|part| part.round).max()?;
         let parts = parts.filter(|part| part.round == round);
+        let order = parts.clone().next()?.order;
         let done = TileSet::new(parts.clone().flat_map(|part| &part.done));
         let working = TileSet::new(parts.flat_map(|part| &part.working));
-        let picture = grid.map(|grid| picture(grid, &done, &working));
+        let picture = grid.map(|grid| picture(grid, order, &done, &working));
         Some(ProgressView { round, done: done.len(), working: working.len(), picture })
     }
 
@@ -181,12 +182,12 @@ impl TileSet {
         self.0.iter().map(|(&start, &end)| (start..end).len()).sum()
     }
 
-    fn contains(&self, TileId(tile): TileId) -> bool {
+    fn contains(&self, tile: u32) -> bool {
         self.0.range(..=tile).next_back().is_some_and(|(_, &end)| tile < end)
     }
 }
 
-fn picture(grid: Tiling, done: &TileSet, working: &TileSet) -> Vec<String> {
+fn picture(grid: Tiling, order: Order, done: &TileSet, working: &TileSet) -> Vec<String> {
     let samples = |tiles: u64| {
         let cells = tiles.min(CELLS_MAX);
         (0..cells).map(move |cell| cell * tiles / cells)
@@ -197,7 +198,7 @@ fn picture(grid: Tiling, done: &TileSet, working: &TileSet) -> Vec<String> {
         (false, false) => '.',
     };
     samples(grid.rows())
-        .map(|row| samples(grid.columns()).map(|column| letter(grid.at(row, column))).collect())
+        .map(|row| samples(grid.columns()).map(|column| letter(order.position(grid.at(row, column)))).collect())
         .collect()
 }
 
@@ -213,6 +214,7 @@ mod tests {
         let done = TileSet::new([1..2, 0..4, 2..3].iter());
         let working = TileSet::new([7..8, 3..4].iter());
         assert_eq!(done.len(), 4);
-        assert_eq!(picture(grid, &done, &working), ["dd..", "dd.w"]);
+        assert_eq!(picture(grid, Order::ByNumber, &done, &working), ["dd..", "dd.w"]);
+        assert_eq!(picture(grid, Order::by_rows(grid, 4), &done, &working), ["dddd", "...w"]);
     }
 }

@@ -74,10 +74,13 @@ fn take(program: &dyn Program) -> Result<Sample, InputError> {
     let _cache = seamline_job::CacheReader::new(cache_bytes);
     let planned = PLANNED_MICROS / RUN / program.needs().tile_micros.max(1);
     let wanted = planned.min(tiles / TILES_PER_RUN_MIN).clamp(RUNS_MIN, RUNS_MAX);
+    let order = program.needs().order;
+    // Tiles in one row take the same requests, so the runs then share a few rows.
+    let rows = order.whole_rows().map(u64::from).filter(|rows| tiles / rows >= RUN).unwrap_or(1);
     let run = |number: u64| {
-        // Multiples of the golden ratio leave no large gap, wherever they are cut off.
-        let first = (((number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * (tiles / RUN)) >> 32) * RUN;
-        (first..first + RUN).map(|tile| TileId(tile as u32))
+        let (row, row_tiles) = (spread(number.div_ceil(wanted.div_ceil(RUNS_MIN)), rows), tiles / rows);
+        let first = row * row_tiles + spread(number, row_tiles / RUN) * RUN;
+        (first..first + RUN).map(|position| order.tile(position as u32))
     };
     let expect = |number: u64| run(number).for_each(|tile| program.expect(tile, 1));
     (1..=RUNS_AHEAD.min(wanted)).for_each(expect);
@@ -96,6 +99,11 @@ fn take(program: &dyn Program) -> Result<Sample, InputError> {
         log_bytes: sum.log_bytes / (tried * RUN),
         tile_micros: sum.tile_micros / tried,
     })
+}
+
+/// One of so many places. Multiples of the golden ratio leave no large gap, wherever they are cut off.
+fn spread(number: u64, places: u64) -> u64 {
+    ((number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * places) >> 32
 }
 
 /// What a tile takes, and whether it has data.

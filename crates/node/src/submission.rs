@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seamline_io::pulse;
 use seamline_job::{Authors, Blobs, FileSurvey, Source, Spec};
-use seamline_model::InputError;
+use seamline_model::{InputError, Tiling};
 use seamline_products::Order;
 use seamline_protocol::{BlobId, Claim, Outline, Submission, Voids};
 use seamline_publish::{Author, Authorship};
@@ -124,17 +124,18 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Chec
         shards,
         window,
         output,
-        voids: voids(&spec, outline.tiles),
+        voids: voids(&spec, outline),
         readers: request.share.iter().cloned().collect(),
         cores_max: request.max_cores,
     };
     Ok((submission, made))
 }
 
-fn voids(spec: &Spec, tiles: u32) -> Voids {
+fn voids(spec: &Spec, Outline { tiles, needs, .. }: Outline) -> Voids {
     let about = spec.source.about();
     let tiling = spec.task.tiling(&about).filter(|tiling| tiling.tiles() == tiles && !about.map.coverage.is_full());
-    tiling.map(|it| Voids::sample(tiles, |tile| about.map.coverage.share(it.rect(tile)) == 0.0)).unwrap_or_default()
+    let is_void = |tiling: Tiling, position| about.map.coverage.share(tiling.rect(needs.order.tile(position))) == 0.0;
+    tiling.map(|it| Voids::sample(tiles, |position| is_void(it, position.0))).unwrap_or_default()
 }
 
 /// Hashed, so that nobody can work out a key of their own that would name another user's job.

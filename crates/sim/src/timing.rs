@@ -32,6 +32,7 @@ const DISK: u64 = (69 << 30) / 10;
 const LEARNING: Needs = Needs {
     cache_bytes: 0,
     fetch_micros: 0,
+    order: seamline_model::Order::ByNumber,
     open_bytes: 0,
     workspace_bytes: 16 << 20,
     state_bytes: 64 * 64 * 720,

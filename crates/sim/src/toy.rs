@@ -261,6 +261,7 @@ impl Program for Toy {
         self.claims.unwrap_or(Needs {
             cache_bytes: 0,
             fetch_micros: 0,
+            order: seamline_model::Order::ByNumber,
             open_bytes: 0,
             workspace_bytes: 10_000,
             state_bytes: self.state_bytes,

@@ -3,6 +3,7 @@
 mod dates;
 mod graph;
 mod layers;
+mod layout;
 mod made;
 mod map;
 mod min_area;
@@ -181,14 +182,14 @@ pub enum Form {
 #[derive(Clone, Copy)]
 pub(crate) enum Pass {
     Whole,
-    OneBlock,
+    OneTile,
 }
 
 impl Pass {
     fn requests(self, raster: &seamline_raster::Raster) -> u64 {
         match self {
             Pass::Whole => raster.requests(),
-            Pass::OneBlock => raster.requests_for_a_block(),
+            Pass::OneTile => raster.requests_for_a_tile(),
         }
     }
 }

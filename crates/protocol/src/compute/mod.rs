@@ -1,6 +1,7 @@
 //! Advancing a shard's tiles by one round: pure functions, which any thread of any node may run.
 
 pub mod loan;
+pub mod ordered;
 #[cfg(feature = "planted-bugs")]
 pub mod replay_check;
 pub mod shard;

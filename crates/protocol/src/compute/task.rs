@@ -89,7 +89,8 @@ impl Task {
         });
         let shard = self.work.shard();
         let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {
-            let culprit = program.0.tile().map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
+            let tile = program.0.tile().map(|position| program.needs().order.tile(position.0));
+            let culprit = tile.map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
             Err(InputError::Invalid(format!(
                 "the solver could not go on with {culprit} of this job ({:.200}); unless the job's description was \
                  written by hand, that is a bug in Seamline: please report it",

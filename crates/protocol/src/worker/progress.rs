@@ -16,7 +16,7 @@ impl Worker {
 }
 
 fn progress_in(run: &Run, round: Round) -> TileProgress {
-    let mut progress = TileProgress { round, ..TileProgress::default() };
+    let mut progress = TileProgress { round, order: run.header.plan.outline.needs.order, ..TileProgress::default() };
     for (shard, runner) in run.runners() {
         let tiles = run.header.plan.tiles(shard);
         let (left, _) = runner.tiles_left(round);

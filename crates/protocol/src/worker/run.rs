@@ -376,11 +376,15 @@ impl Run {
         let (round, speed) = (load.frontier, self.speed(load.frontier));
         let mut shards: Vec<Shard> = self.queued.range((round, 0)..=(round, Shard::MAX)).map(|it| it.1).collect();
         shards.sort_by_key(|shard| self.later.contains(shard));
+        let mut last_begun = None;
         for (shard, runner) in shards.into_iter().filter_map(|shard| Some((shard, self.runner(shard)?))) {
             let Some(queue) = runner.queue() else { continue };
             let time = speed.forecast(queue.cost());
             let is_worth_moving = !runner.is_steady() && time > runner.replay() && self.is_worth_sending(shard, time);
-            if !queue.is_begun && load.frontier_work > REPORT_AGE * threads && is_worth_moving {
+            if queue.is_begun || load.frontier_work <= REPORT_AGE * threads {
+                last_begun = Some(shard);
+            } else if is_worth_moving && !last_begun.is_some_and(|begun| self.header.plan.belong_together(begun, shard))
+            {
                 load.unbegun.push((shard, time));
             }
             load.frontier_work += time;

@@ -31,8 +31,6 @@ const PLANNED_AT_ONCE: usize = 512;
 /// A new range begins with the input around it, which has to be fetched and decoded once more. That pays for work of this
 /// cost in round 1, where it cuts through tiles that all read, and of that cost later.
 const RANGE_COST_MIN: [Cost; 2] = [750_000, 200_000];
-/// Or for what a tile's requests cost, up to this. A stack of 180 files takes as many for each row of a range.
-const RANGE_COST_MAX: Cost = 30_000_000;
 /// Or for work that takes so many times as long. It is no less, since a store that is overrun makes all work look long.
 const RANGE_SLOWNESS: u32 = 2;
 
@@ -93,12 +91,21 @@ impl Run {
         }
         let half = theirs.saturating_sub(has) / 2;
         let count = within(waiting.iter().rev().map(|(_, due)| due.cost), half);
-        let taken = if is_away { &waiting[..] } else { &waiting[waiting.len() - count..] };
+        // A row that is cut is fetched twice.
+        let begins_a_row = |&at: &usize| at == 0 || !self.header.plan.are_in_one_row(waiting[at - 1].0, waiting[at].0);
+        let cut =
+            (waiting.len() - count..waiting.len() - count / 2).find(begins_a_row).unwrap_or(waiting.len() - count);
+        let taken = &waiting[if is_away { 0 } else { cut }..];
         let &(first, _) = taken.first()?;
         let cost = taken.iter().map(|(_, due)| due.cost).sum();
-        let shares_input = self.header.plan.outline.needs.cache_bytes > 0 && taken.iter().any(|(_, due)| due.reads);
-        let fetch_cost = self.header.plan.outline.needs.fetch_micros.min(RANGE_COST_MAX);
-        let least = if shares_input { RANGE_COST_MIN[usize::from(round > 1)].max(fetch_cost) } else { 0 };
+        let (usual, fetch_cost) =
+            (RANGE_COST_MIN[usize::from(round > 1)], self.header.plan.fetch_time().as_micros() as Cost);
+        // A range outlasts its round. Where input is dear, it must pay for that even if its tiles read nothing yet.
+        let reads = fetch_cost > usual || taken.iter().any(|(_, due)| due.reads);
+        let rows = taken.chunk_by(|first, second| self.header.plan.are_in_one_row(first.0, second.0));
+        let fetches = if self.header.plan.fetches_rows_again(round) { rows.count() as u64 } else { 1 };
+        let shares_input = self.header.plan.outline.needs.cache_bytes > 0 && reads;
+        let least = if shares_input { usual.max(fetches * fetch_cost) } else { 0 };
         let pays = cost >= least || self.speed(round).time(cost) >= Duration::from_micros(least) * RANGE_SLOWNESS;
         // The node itself has to run whatever is left.
         let is_last_resort = has == 0 && taker.is_none();

@@ -2,7 +2,7 @@
 //!
 //! Planes have their edges, so a tile that finds its own needs neither the guide nor its neighbours' blocks. They wait in
 //! the [cache](crate::cache) while that has room. Most tiles return at most once, and their compressed [copies] are far
-//! smaller, so only the planes of a tile that keeps returning go on to the scratch space.
+//! smaller, so only the planes of a tile that keeps returning go on to the scratch space, or of one whose strips leave no copies.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -65,6 +65,7 @@ impl Visit {
     /// Ends it. What the tile has read is kept if it `will_return`, or has [said so](Grid::expect_again).
     pub fn end(self, round: Round, will_return: bool) {
         let InHand { planes, is_wanted_again, has_read_patches } = VISIT.take().unwrap_or_default();
+        let has_used_strips = copies::has_used_strips();
         // What reads no grid is learning, which reads its scenes in every round.
         let is_learning = planes.is_none() && !has_read_patches;
         let will_return = will_return || is_wanted_again || is_learning || round > ROUNDS_OF_A_USUAL_JOB;
@@ -82,7 +83,11 @@ impl Visit {
             Some((key, entry)) if will_return => {
                 let are_bytes = matches!(entry.planes.scores.values, Values::Bytes(..));
                 let are_worth_spilling = round > if are_bytes { ROUNDS_OF_A_USUAL_JOB } else { 1 };
-                let class = if are_worth_spilling { Class::Waiting } else { Class::Shortcut };
+                let class = match (are_worth_spilling, has_used_strips) {
+                    (true, _) => Class::Waiting,
+                    (false, true) => Class::LaterCopy,
+                    (false, false) => Class::Shortcut,
+                };
                 key.put_as(class, entry.clone(), entry.planes.bytes() as u64);
                 key.set_class(class);
             }

@@ -20,6 +20,9 @@ use crate::rects;
 
 const EXPECTED_MAX: usize = 16;
 
+/// Strips in a store are converted in blocks of so few rows, since each row beyond a node's rim costs a file's whole width.
+const ROWS_OF_FAR_STRIPS: usize = 32;
+
 const LARGE_CELL_BYTES: usize = 2 << 20;
 
 /// A cell that is pushed out of a cache with room for so many on each thread has waited long, and probably for another
@@ -74,6 +77,7 @@ impl Scores {
     /// Has the blocks of `rect` fetched as far as their cells are not here.
     pub fn expect(&self, rect: Rect) {
         let raster = &self.converter.raster;
+        let rect = if raster.is_in_far_strips { self.hull_in_mesh(rect) } else { rect };
         // To find the blocks of a mosaic would open its files.
         if seamline_io::ahead::is_foreseeing() || raster.block_around(rect.top, rect.left).is_none() {
             return raster.expect(rect);
@@ -272,8 +276,7 @@ impl Scores {
     fn blocks(&self, rect: Rect) -> Vec<(Rect, Rect)> {
         let (raster, mut blocks, mut rest) = (&self.converter.raster, Vec::new(), vec![rect]);
         while let Some(rect) = rest.pop() {
-            let tile = || rects::cell_around(rect.top, rect.left, (TILE_SIDE, TILE_SIDE), raster.extent());
-            let block = raster.block_around(rect.top, rect.left).unwrap_or_else(tile);
+            let block = raster.block_around(rect.top, rect.left).unwrap_or_else(|| self.in_mesh(rect.top, rect.left));
             let part = block.intersection(rect).expect("both hold the corner");
             let below = Rect { top: part.bottom(), height: rect.height - part.height, ..rect };
             let beside = Rect { left: part.right(), width: rect.width - part.width, ..part };
@@ -281,6 +284,20 @@ impl Scores {
             blocks.push((block, part));
         }
         blocks
+    }
+
+    /// What is converted together with a pixel, if the raster has no blocks of its own.
+    fn in_mesh(&self, y: u64, x: u64) -> Rect {
+        let raster = &self.converter.raster;
+        let rows = if raster.is_in_far_strips { ROWS_OF_FAR_STRIPS } else { TILE_SIDE };
+        rects::cell_around(y, x, (rows, TILE_SIDE), raster.extent())
+    }
+
+    /// The same with all of `rect`.
+    fn hull_in_mesh(&self, rect: Rect) -> Rect {
+        let Some(rect) = rect.intersection(self.converter.raster.extent()) else { return rect };
+        let (first, last) = (self.in_mesh(rect.top, rect.left), self.in_mesh(rect.bottom() - 1, rect.right() - 1));
+        Rect { height: (last.bottom() - first.top) as usize, width: (last.right() - first.left) as usize, ..first }
     }
 
     fn is_void(&self, block: Rect) -> Result<bool, InputError> {

@@ -31,7 +31,7 @@ pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 pub(crate) const TILE_SIDE: usize = 256;
 
 /// A longer block, such as a strip across a wide image, belongs to too many tiles to wait for them in memory.
-const CACHED_SIDE_MAX: usize = 1024;
+pub(super) const CACHED_SIDE_MAX: usize = 1024;
 
 /// A smaller block has no [`Frame`], and stays whole for as long as there is room.
 const FRAMED_SIDE_MIN: usize = 64;
@@ -522,6 +522,9 @@ impl<D: Decoder> Blocks<D> {
                     file.read_runs(offset, 0, into.len(), into)
                 })?;
                 continue;
+            }
+            if !self.is_cached() && !self.is_near() {
+                copies::note_strips();
             }
             // A long block waits in memory only if the scratch space has refused it.
             if !self.is_cached() && !self.block_store.key(block).is_there() {

@@ -4,7 +4,7 @@
 //! [cache](crate::cache) only as long as something that was decoded from it holds its [`Origin`]. It stays longer if that
 //! is pushed out unread, or if a tile expects to return. Only for such a tile is it ever written to the scratch space.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -17,6 +17,7 @@ use super::planner::Packed;
 use crate::cache::{Class, Key, Value};
 
 thread_local!(static USED: RefCell<Option<Origins>> = const { RefCell::new(None) });
+thread_local!(static HAS_USED_STRIPS: Cell<bool> = const { Cell::new(false) });
 
 pub(crate) type Origins = Vec<Arc<Origin>>;
 
@@ -85,6 +86,16 @@ pub(crate) fn note(origins: &[Arc<Origin>]) {
             }
         }
     });
+}
+
+/// Says that strips from a store are being read. They are far too long to keep a copy for one tile.
+pub(super) fn note_strips() {
+    HAS_USED_STRIPS.set(true);
+}
+
+/// Whether this thread has read any since it last asked.
+pub(crate) fn has_used_strips() -> bool {
+    HAS_USED_STRIPS.take()
 }
 
 impl Origin {

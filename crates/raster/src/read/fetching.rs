@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Raster;
+use super::blocks::{CACHED_SIDE_MAX, TILE_SIDE};
 
 /// The memory in which runs may wait, and the same if a block takes so many requests. Those fall only with its root.
 const RUNS_BYTES: u64 = 2 << 30;
@@ -13,6 +14,9 @@ pub(super) const MANY_REQUESTS: u64 = 8;
 const EARLY_BYTES_MIN: u64 = 512 << 20;
 const KNOWN_BLOCKS: f64 = 4096.0;
 
+/// A request has up to 32 MiB, and to receive and keep those costs about as much as the request.
+const STRIPS_BYTES_PER_REQUEST: f64 = (16 << 20) as f64;
+
 /// How a raster in a store is cut into objects.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fetching {
@@ -22,6 +26,32 @@ pub(crate) struct Fetching {
     pub ranges: u32,
     /// The blocks in an object.
     pub blocks: u64,
+    /// `None` unless an object stores those row by row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub row: Option<Row>,
+}
+
+/// A row of an object's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Row {
+    /// In pixels.
+    pub width: u64,
+    pub blocks: u64,
+}
+
+/// Why a raster in a store is far cheaper to read in rows than in squares.
+#[derive(Clone, Copy, Debug)]
+pub enum StoredRows {
+    /// A tile cannot be had without the whole width of its file.
+    Strips {
+        /// In pixels.
+        file_width: u64,
+    },
+    /// Its bands lie apart, so each row of blocks takes many requests, however long it is.
+    Planes {
+        /// In pixels.
+        file_width: u64,
+    },
 }
 
 impl Fetching {
@@ -42,8 +72,27 @@ impl Raster {
     }
 
     /// Those of a block that is fetched by itself.
-    pub fn requests_for_a_block(&self) -> u64 {
+    fn requests_for_a_block(&self) -> u64 {
         self.fetchings().map(Fetching::requests_for_a_block).max().unwrap_or(0).into()
+    }
+
+    /// Those of a tile that is fetched by itself. The bytes of its strips count as the requests that cost as much.
+    pub fn requests_for_a_tile(&self) -> u64 {
+        let Some(StoredRows::Strips { file_width }) = self.stored_rows() else { return self.requests_for_a_block() };
+        let pixels = self.header.height as f64 * self.header.width as f64;
+        let bytes = self.stored_bytes as f64 * (2.0 * TILE_SIDE as f64 * file_width as f64 / pixels).min(1.0);
+        self.requests_for_a_block() + (bytes / STRIPS_BYTES_PER_REQUEST) as u64
+    }
+
+    /// `None` if squares suit it, or if it is resampled, since its rows are then not the map's.
+    pub fn stored_rows(&self) -> Option<StoredRows> {
+        let fetching = self.fetching?;
+        let Row { width: file_width, blocks } = fetching.row?;
+        if blocks == 1 && file_width > CACHED_SIDE_MAX as u64 {
+            Some(StoredRows::Strips { file_width })
+        } else {
+            (self.requests_for_a_block() >= MANY_REQUESTS).then_some(StoredRows::Planes { file_width })
+        }
     }
 
     /// About how many requests one pass over it takes. A raster on a disk takes none.

@@ -5,7 +5,8 @@
 //! Some of what the cache has no room for comes here too, if it is sure to be wanted and dear to get again.
 //!
 //! There is one scratch space to a process, for as long as any raster is open. It is a queue of segments: blocks are
-//! appended to the newest, and the oldest is dropped when the space is full. Each page has a checksum, and a
+//! appended to the newest, and the oldest is dropped when the space is full. Long blocks
+//! have [segments of their own](Term), or they would flush out all else. Each page has a checksum, and a
 //! block with a bad one is made again, so nothing here can change what is read.
 //!
 //! Nor can it fail a job. Its [limit](Limit) is found anew all the time, from what the node can spare and what is free
@@ -37,6 +38,7 @@ const UNTOUCHED_BYTES: u64 = 1 << 30;
 /// So often it gives back what is beyond its limit, even while nothing is read.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const SEGMENTS: u64 = 16;
+const LONG_TERM_PART: u64 = 3;
 
 /// The least room that a block takes, which bounds how many blocks there are to keep track of.
 const ROOM_BYTES_MIN: usize = 256 << 10;
@@ -117,8 +119,18 @@ struct Scratch {
     segments: VecDeque<Segment>,
 }
 
+/// For how long a block will probably be wanted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Term {
+    /// A long block, until its tiles have run.
+    Short,
+    /// What is kept for a later round. It goes last while it takes no more than a [part](LONG_TERM_PART) of the space.
+    Long,
+}
+
 struct Segment {
     file: Arc<File>,
+    term: Term,
     /// The process that made it. Only that one appends: a forked worker would choose the same offsets.
     process: u32,
     bytes: u64,
@@ -277,7 +289,7 @@ impl BlockStore {
         const ATTEMPTS: usize = 2;
         let key = (self.raster, self.part, block);
         for _ in 0..ATTEMPTS {
-            match keep(&self.scratch, key, bytes, &mut decode)? {
+            match keep(&self.scratch, (key, Term::Short), bytes, &mut decode)? {
                 Some(kept) if read(&kept).is_ok() => return Ok(true),
                 Some(_) => self.forget(key),
                 None => break,
@@ -299,14 +311,14 @@ fn limit_of(scratch: &Mutex<Scratch>) -> u64 {
 /// Finds a block, or has `decode` write it. `None` if there is no room, or the disk fails.
 fn keep(
     scratch: &Arc<Mutex<Scratch>>,
-    key: Key,
+    (key, term): (Key, Term),
     bytes: usize,
     decode: impl FnOnce(&mut Writer<'_>) -> Result<(), InputError>,
 ) -> Result<Option<ScratchBlock>, InputError> {
     let slot = scratch.lock().unwrap().slots.entry(key).or_default().clone();
     let kept = slot.get_or_init(|| {
         let limit = limit_of(scratch);
-        let Some(block) = scratch.lock().unwrap().reserve(key, bytes, limit) else { return Ok(None) };
+        let Some(block) = scratch.lock().unwrap().reserve((key, term), bytes, limit) else { return Ok(None) };
         watch(scratch);
         let mut writer = Writer { block: &block, written_pages: 0, waiting: Vec::new(), has_failed: false };
         decode(&mut writer)?;
@@ -320,7 +332,7 @@ fn keep(
 }
 
 fn keep_parts(scratch: &Arc<Mutex<Scratch>>, key: Key, parts: &[&[u8]]) {
-    let _ = keep(scratch, key, parts.iter().map(|part| part.len()).sum(), |kept| {
+    let _ = keep(scratch, (key, Term::Long), parts.iter().map(|part| part.len()).sum(), |kept| {
         parts.iter().for_each(|part| kept.append(part));
         Ok(())
     });
@@ -435,22 +447,29 @@ impl Scratch {
 
     fn shrink_to(&mut self, bytes: u64) {
         while self.bytes.load(Ordering::Relaxed) > bytes
-            && let Some(oldest) = self.segments.pop_front()
+            && let Some(oldest) = self.segments.remove(self.next_to_drop(bytes))
         {
             self.bytes.fetch_sub(oldest.bytes, Ordering::Relaxed);
             oldest.keys.iter().for_each(|key| drop(self.slots.remove(key)));
         }
     }
 
-    fn reserve(&mut self, key: Key, own_bytes: usize, limit: u64) -> Option<ScratchBlock> {
+    fn next_to_drop(&self, limit: u64) -> usize {
+        let long_term = self.segments.iter().filter(|segment| segment.term == Term::Long);
+        let is_within_part = long_term.map(|segment| segment.bytes).sum::<u64>() <= limit / LONG_TERM_PART;
+        self.segments.iter().position(|segment| is_within_part && segment.term == Term::Short).unwrap_or(0)
+    }
+
+    fn reserve(&mut self, (key, term): (Key, Term), own_bytes: usize, limit: u64) -> Option<ScratchBlock> {
         let bytes = stored_bytes(own_bytes).max(self.room_bytes_min) as u64;
         self.shrink_to(limit.checked_sub(bytes)?);
         let process = std::process::id();
-        if self.segments.back().is_none_or(|newest| newest.process != process || newest.bytes >= limit / SEGMENTS) {
+        let newest = self.segments.iter().rfind(|segment| segment.term == term);
+        if newest.is_none_or(|newest| newest.process != process || newest.bytes >= limit / SEGMENTS) {
             let file = tempfile::tempfile().ok()?.into();
-            self.segments.push_back(Segment { file, process, bytes: 0, keys: Vec::new() });
+            self.segments.push_back(Segment { file, term, process, bytes: 0, keys: Vec::new() });
         }
-        let newest = self.segments.back_mut().expect("there is one now");
+        let newest = self.segments.iter_mut().rfind(|segment| segment.term == term).expect("there is one now");
         newest.keys.push(key);
         newest.bytes += bytes;
         self.bytes.fetch_add(bytes, Ordering::Relaxed);
@@ -501,6 +520,19 @@ mod tests {
         }
         assert_eq!(decoded, (1..40).chain([1]).collect::<Vec<_>>());
         first.read_at(0, &mut [0; 92]).unwrap();
+    }
+
+    #[test]
+    fn long_blocks_do_not_flush_out_what_is_kept_for_later_rounds() {
+        let (store, rect) = (store_within(3200, || u64::MAX), |top| Rect { top, ..Rect::default() });
+        for block in 0..500 {
+            if block % 10 == 0 {
+                store.spill(rect(block / 10), &[1; 92]);
+            }
+            assert_eq!(store.read_block(block, 92, |_| Ok(()), |_| Ok(())), Ok(true));
+        }
+        let kept = (0..50).filter(|&top| store.spilled(rect(top)).is_some()).count();
+        assert!((8..=11).contains(&kept) && (480..500).all(|block| store.has_block(block)), "{kept}");
     }
 
     #[test]

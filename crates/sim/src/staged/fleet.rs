@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::sync::{Arc, Mutex};
 
-use seamline_model::{Needs, Shape, TileId, Tiling};
+use seamline_model::{Needs, Order, Shape, TileId, Tiling};
 use seamline_protocol::{Config, JobState, Profile};
 
 use super::{FOR_GOOD, config, job};
@@ -53,6 +53,31 @@ fn a_job_beyond_the_memory_and_the_disks_goes_on_when_most_nodes_are_lost() -> R
     assert_eq!(world.known[0].pauses, [""; 0]);
     assert!(world.has_reached("an evicted shard is reloaded"));
     world.conclude()
+}
+
+/// The referee holds each round and each fetched output against the lockstep, which knows of no order.
+#[test]
+fn a_job_that_runs_by_rows_gives_each_tile_its_own_output_when_nodes_are_lost() -> Result<(), Violation> {
+    let tiling = Tiling::new(Shape { height: 13, width: 22, labels: 2 }, 1).expect("it has tiles");
+    for columns_max in [8, u32::MAX] {
+        let order = Order::by_rows(tiling, columns_max);
+        let needs = Needs {
+            border_bytes: 200,
+            output_bytes: 88,
+            cache_bytes: 1,
+            tile_micros: SECOND,
+            order,
+            ..Needs::default()
+        };
+        let mut world = fleet(config(3), 3, job("toy", Toy::standing_in(tiling, needs, 3, 8), 200 * MILLI));
+        for (round, host) in [(0, 4), (2, 5)] {
+            world.run_until(|world| world.known[0].round >= round)?;
+            world.run_for(4)?;
+            world.kill(host, FOR_GOOD)?;
+        }
+        world.conclude()?;
+    }
+    Ok(())
 }
 
 /// Only the logs of the sea are long enough to be folded.

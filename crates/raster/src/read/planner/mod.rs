@@ -326,7 +326,10 @@ fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError
     }
     let (budget, held) = (Budget::now(), queue());
     let early = budget.early.min(EARLY_BYTES_AT_FIRST.saturating_add(held.taken_bytes));
-    let limits = [budget.all.saturating_sub(held.held_bytes), REACH * early.saturating_sub(held.early_bytes)];
+    // The files of a stack begin their runs at the same time, and so all see the same free room.
+    let share = if file.layers() > 1 { early / file.layers() } else { u64::MAX };
+    let limits =
+        [budget.all.saturating_sub(held.held_bytes).min(share), REACH * early.saturating_sub(held.early_bytes)];
     let ahead = held.rasters.get(&file.key(block).0).map_or(0, |raster| raster.intents.pixels_ahead());
     drop(held);
     // On a cluster, the upper half of what is left may yet go to another node.

@@ -32,7 +32,7 @@ pub(super) fn around(
     // A block whose bands lie apart extends a request for each band.
     let requests = requests_for(&first.1) as u64;
     let (start, mut bytes, mut pixels) = (first.0, bytes_of(&first.1), first.0.area() as u64);
-    let bytes_max = (requests * REQUEST_BYTES_MAX).min(bytes.saturating_add(room));
+    let held_max = bytes.saturating_add(room);
     let mut run = vec![first];
     for is_forward in [true, false].into_iter().filter(|_| requests > 0) {
         let beside = |&block: &Rect| file.stored_beside(block, is_forward);
@@ -41,15 +41,16 @@ pub(super) fn around(
             // Its own reader will see why.
             let Ok(chunks) = file.locate(block) else { break };
             let own_bytes = bytes_of(&chunks);
+            let overhead = (run.len() * chunks.len()) as u64 * CHUNK_OVERHEAD_BYTES;
             let is_within_reach = |&distance: &u64| {
-                let held = bytes.saturating_add((run.len() * chunks.len()) as u64 * CHUNK_OVERHEAD_BYTES);
+                let held = bytes.saturating_add(overhead);
                 let bytes_ahead = u128::from(distance) * u128::from(held) * u128::from(file.layers());
                 bytes_ahead <= u128::from(reach) * u128::from(pixels)
                     && (distance <= sure_pixels || own_bytes <= requests * CHEAP_BYTES)
             };
             if own_bytes > 0 && distance(block).filter(is_within_reach).is_some() && file.is_missing(block) {
                 (bytes, pixels) = (bytes.saturating_add(own_bytes + gap_bytes), pixels + block.area() as u64);
-                if bytes > bytes_max {
+                if bytes > requests * REQUEST_BYTES_MAX || bytes.saturating_add(overhead) > held_max {
                     return run;
                 }
                 run.push((block, chunks));

@@ -16,7 +16,7 @@ use tiff_reader::{ByteOrder, Ifd, TiffFile, filters};
 use super::tables::Table;
 use super::{Tiff, explain, lzw, predictor};
 use crate::read::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
-use crate::read::fetching::Fetching;
+use crate::read::fetching::{Fetching, Row};
 use crate::read::pool::with_pool;
 use crate::read::stamps::{self, Stamped};
 use crate::rects;
@@ -298,7 +298,8 @@ impl Decoder for TiffImage {
     fn fetching(&self) -> Option<Fetching> {
         let (Layout { extent, block: (height, width), .. }, ranges) = (self.layout, self.planes as u32);
         let blocks = (extent.height.div_ceil(height) * self.across()) as u64;
-        Some(Fetching { block_pixels: (height * width) as u64, objects: 1, ranges, blocks })
+        let row = Some(Row { width: extent.width as u64, blocks: self.across() as u64 });
+        Some(Fetching { block_pixels: (height * width) as u64, objects: 1, ranges, blocks, row })
     }
 
     fn has_far_index(&self) -> bool {

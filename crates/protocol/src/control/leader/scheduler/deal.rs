@@ -36,15 +36,17 @@ pub fn deal(
     let threads: Vec<Place> = takers.iter().flat_map(threads).collect();
 
     // Those without data take memory and messages all the same, and are dealt by themselves.
-    let data: Vec<u64> = shards.iter().map(|&it| voids.with_data(plan.tiles(it), plan.outline.tiles)).collect();
+    let lots = Vec::from_iter(shards.chunk_by(|&first, &second| plan.belong_together(first, second)));
+    let with_data = |&shard: &Shard| voids.with_data(plan.tiles(shard), plan.outline.tiles);
+    let data: Vec<u64> = lots.iter().map(|lot| lot.iter().map(with_data).sum()).collect();
     let totals = [data.iter().filter(|&&tiles| tiles == 0).count() as u64, data.iter().sum()];
     let (mut dealt, mut runners, mut counts) = ([0; 2], Vec::new(), vec![0; nodes.view().members.len()]);
-    for tiles in data {
+    for (lot, tiles) in lots.into_iter().zip(data) {
         let (kind, weight) = (usize::from(tiles > 0), tiles.max(1));
         let runner = *threads.get(((dealt[kind] + weight / 2) * threads.len() as u64 / totals[kind]) as usize)?;
         dealt[kind] += weight;
-        counts[runner as usize] += 1;
-        runners.push(runner);
+        counts[runner as usize] += lot.len() as u64;
+        runners.extend(std::iter::repeat_n(runner, lot.len()));
     }
     if takers.iter().any(|&place| pool.room(plan, place) < counts[place as usize]) {
         return None;
@@ -105,18 +107,23 @@ pub fn hand_over(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, job: &Job) -> Opt
         // They are to finish together, unless the taker would then be later than the others.
         let lead = giver.time_left().saturating_sub(taker.time_left());
         let even = lead * (giver.threads * taker.threads) / (giver.threads + taker.threads);
-        let mut wanted = even.min(mean.max(2 * HANDED_MIN) * taker.threads);
-        if wanted < HANDED_MIN * taker.threads.min(giver.threads) {
+        let fetch = plan.fetch_time();
+        let mut wanted = even.min((mean.max(2 * HANDED_MIN) * taker.threads).max(fetch));
+        if wanted < (HANDED_MIN * taker.threads.min(giver.threads)).max(fetch) {
             break;
         }
         let mut room = pool.get_or_insert_with(|| Pool::of(nodes, jobs)).room(&plan, taker.place);
-        while let Some((&(shard, time), rest)) = giver.unbegun.split_last()
-            && room > 0
+        while let Some(lot) =
+            giver.unbegun.chunk_by(|first, second| plan.belong_together(first.0, second.0)).next_back()
+            && let time = lot.iter().map(|&(_, time)| time).sum::<Duration>()
+            && room >= lot.len() as u64
             && time < 2 * wanted
+            && (time >= fetch || !plan.fetches_rows_again(job.frontier))
         {
-            moves.push((shard, giver.place, taker.place));
-            (giver.unbegun, giver.work) = (rest, giver.work.saturating_sub(time));
-            (wanted, room) = (wanted.saturating_sub(time), room - 1);
+            moves.extend(lot.iter().map(|&(shard, _)| (shard, giver.place, taker.place)));
+            giver.unbegun = &giver.unbegun[..giver.unbegun.len() - lot.len()];
+            giver.work = giver.work.saturating_sub(time);
+            (wanted, room) = (wanted.saturating_sub(time), room - lot.len() as u64);
         }
     }
 

@@ -23,6 +23,14 @@ We first wrote the second row, and it was hardly better than having no model. Th
 
 **A screenshot showed what the tests had not.** The page said "over 23 s" of a round that would take about a quarter of an hour, because the status counts the opening of the tiles as the first tenth of round 1. That tenth is now left out of the pace.
 
+## Where the rented time goes
+
+Each node counts what its solving threads do or wait for, and the survey brings those totals. The page adds them up in two bars: for the last minute, and since the nodes started, which for a rented fleet is the bill. They are the cluster's and not one job's, since an idle thread belongs to no job. The painting of a map runs on other threads, so it appears as "nothing to solve". A node that was gone before the page was opened is in neither bar.
+
+## A thousand nodes
+
+The header counts the nodes by their state, and the table has the first fifty, with the unwell on top, a search, and orders such as the slowest first. What makes the serving node ask all others is asked for every five seconds at that size. With 1,000 made-up nodes and 1,000 made-up jobs, Chromium's main thread was busy for 3.3 s of 20, in one run.
+
 ## An outage
 
 The page used to ask for everything at once, and to draw when all had come. In an outage the list of jobs takes ten seconds to be refused, so the page went on showing the last good second. Each question now has its own loop, and waiting is itself shown. We froze the leader and two more of five voters, among six nodes, once:
@@ -60,4 +68,5 @@ No script can remove the session's cookie, and we want to keep it so. The page t
 ## What is left
 
 - An update has no map on the page, since its job holds only the tiles that woke. The page gives the window of its changes.
-- The survey has not been run on a thousand real nodes. The page was tried with a thousand made-up ones, and asks every five seconds at that size.
+- The survey has not been run on a thousand real nodes.
+- Round 1's pace counts tiles, with data or without. Where the tiles without data are dealt unevenly in time, the time left swings.

@@ -8,6 +8,7 @@ import { Forecast } from "./forecast.js";
 import { Machines } from "./machines.js";
 import { Atlas } from "./map.js";
 import { progressOf } from "./progress.js";
+import { Rent } from "./rent.js";
 import { askToLeave, hasOwnLogin, logIn, logOut, wantsToLeave } from "./session.js";
 import { about, hasEnded, inOrder, showFigures, showJobs } from "./tables.js";
 
@@ -43,6 +44,7 @@ const atlas = new Atlas({
 const buttons = ["cancelling", "question", "cancel", "confirm", "keep", "download", "outcome"].map((id) => [id, part(id)]);
 const actions = new Actions(Object.fromEntries(buttons), atlas);
 const machines = new Machines({ table: part("machines"), note: part("machine-note"), search: part("machine-search"), order: part("machine-order") });
+const rent = new Rent(part("rent"));
 const watching = new AbortController();
 let jobs = [];
 let hasList = false;
@@ -235,6 +237,7 @@ async function askForMachines() {
   const resources = await get("resources").catch(() => null);
   const members = await get("nodes").catch(() => null);
   if (members) machines.take(members, resources);
+  if (resources) rent.take(resources);
   showHealth();
 }
 

@@ -53,6 +53,7 @@ def test_a_stopped_job_shows_how_long_it_ran_or_why_it_failed(up, browser):  # n
     large = users.submit(cluster, cluster.token(), {"key": "large", "model": "mosaic:40000x40000"})
     log_in(browser, cluster.addresses()[0], cluster.token())
     expect(browser.locator("#figures")).to_contain_text(re.compile(r"Time left\s*over"))
+    expect(browser.locator("#rent")).to_contain_text("Solving")
     photograph(browser, "first-round")
 
     submitted = cluster.status(large)["submitted"]
@@ -141,6 +142,7 @@ def test_the_page_stays_short_and_foretells_the_end_of_a_country_on_a_thousand_n
     (member,), (sample,) = cluster.get("nodes"), rig.until(lambda: cluster.get("resources"), "a survey")
     places = [{"name": f"n{number}", "address": f"n{number}:1"} for number in range(1000)]
     members = [member | place | {"leader": at == 0, "up": at != 900, "threads": 8} for at, place in enumerate(places)]
+    sample |= {"thread_seconds": {"computing": 2700, "input": 900, "disk": 0}}
     samples = [sample | place for at, place in enumerate(places) if at not in (900, 950)]
     browser.route("**/v1/nodes", lambda route: route.fulfill(json=members))
     browser.route("**/v1/resources", lambda route: route.fulfill(json=samples))
@@ -148,6 +150,10 @@ def test_the_page_stays_short_and_foretells_the_end_of_a_country_on_a_thousand_n
     expect(browser.locator("#summary")).to_contain_text("998 of 1,000 nodes are up, 1 down, 1 silent")
     names = browser.locator("#machines td:first-child")
     assert names.count() == 50 and names.all_inner_texts()[:4] == ["n900", "n950", "n0", "n1"]
+    rent = browser.locator("#rent p, #rent li")
+    expect(rent).to_have_text(["Since the 998 nodes started: 998 core-hours", "Solving 75%", "Waiting for input 25%"])
+    samples[0] = samples[0] | {"up_seconds": sample["up_seconds"] / 2, "thread_seconds": {"disk": 3600}}
+    expect(rent).to_contain_text(["1 core-hours", "Waiting for the disk 100%", "999 core-hours", "Solving 75%"])
     photograph(browser, "country")
     browser.get_by_label("Search the machines").fill("n777")
     expect(names).to_have_text(["n777"])

@@ -28,7 +28,7 @@ macro_rules! files {
     ($($name:literal),*) => { [$(($name, include_str!(concat!("../../../../web/", $name)))),*] };
 }
 
-const FILES: [(&str, &str); 16] = files![
+const FILES: [(&str, &str); 17] = files![
     "index.html",
     "page.css",
     "page.js",
@@ -38,8 +38,9 @@ const FILES: [(&str, &str); 16] = files![
     "forecast.js",
     "machines.js",
     "map.js",
-    "session.js",
     "progress.js",
+    "rent.js",
+    "session.js",
     "tables.js",
     "vendor/leaflet.css",
     "vendor/leaflet.js",

@@ -70,3 +70,4 @@ No script can remove the session's cookie, and we want to keep it so. The page t
 - An update has no map on the page, since its job holds only the tiles that woke. The page gives the window of its changes.
 - The survey has not been run on a thousand real nodes.
 - Round 1's pace counts tiles, with data or without. Where the tiles without data are dealt unevenly in time, the time left swings.
+- Publishing is foretold by the part that the nodes say is written. In one job of 81 megapixels with a confidence, that part stood at 44% three seconds before the end, so the page said 31 s. Round 1 of the same job was foretold to within a second or two.

@@ -24,7 +24,7 @@ YEARS, SHAPE = (2022, 2023, 2024), (150, 200)
 LEGEND = {"classes": [{"name": "house", "never_becomes": ["land", "water"]}, {"name": "land"}, {"name": "water"}]}
 # Two corners near the border of these zones, at 18 degrees east.
 CORNERS = {"EPSG:32633": (766_000, 4_100_000), "EPSG:32634": (233_000, 4_099_500)}
-KINDS = ("series", "merged series", "catalogue")
+KINDS = ("series", "merged series", "corrected series", "catalogue")
 
 
 def write_inputs(folder: Path, seed: int) -> Path:
@@ -34,6 +34,7 @@ def write_inputs(folder: Path, seed: int) -> Path:
         logits = rasters.speckled([seed, date], *SHAPE, classes=3, parcel=23)[1]
         logits[:, 20 * date : 20 * date + 60, 40:110] = np.nan
         rasters.write(folder / f"{year}.tif", logits)
+    rasters.write(folder / "pins.tif", np.zeros((30, 50), np.uint8))
     items = []
     for zone, (crs, (left, top)) in enumerate(CORNERS.items()):
         logits = rasters.speckled([seed, zone], *SHAPE, classes=3)[1]
@@ -49,6 +50,11 @@ def words_of(kind: str, inputs: Path, out: Path | str) -> list[Any]:
     dates, merging = [inputs / f"{year}.tif" for year in YEARS], ["--min-area=30"] * (kind == "merged series")
     outputs = ["-o", f"{out}/{{date}}.tif", "--change", f"{out}/change.tif"]
     return [*dates, *OPTIONS, "--legend", inputs / "legend.json", *merging, *outputs]
+
+
+def commands_of(kind: str, inputs: Path, out: Path) -> list[list[Any]]:
+    words, correction = words_of(kind, inputs, out), ["--update", "--pins", f"{YEARS[1]}={inputs / 'pins.tif'}"]
+    return [words, words + correction] if kind == "corrected series" else [words]
 
 
 def reading_of(out: Path) -> Entry:
@@ -67,9 +73,12 @@ class Historian:
 
     def label(self) -> None:
         clients, out = self.clients, Path(self.clients.scratch.name, "history")
-        began, kind, way = clients.wire.now(), clients.draw.choice(KINDS), clients.draw.choice([[], ["--upload"]])
+        kind, way = clients.draw.choice(KINDS), clients.draw.choice([[], ["--upload"]])
         out.mkdir()
-        outcome = outcome_of(clients, "label", *words_of(kind, self.inputs, out), *way)
+        for words in commands_of(kind, self.inputs, out):
+            began, outcome = clients.wire.now(), outcome_of(clients, "label", *words, *way)
+            if outcome["code"]:
+                break
         clients.wire.write("history", began, seed=self.seed, kind=kind, way=way, **outcome, **reading_of(out))
         shutil.rmtree(out)
         clients.stopping.wait(2)
@@ -78,8 +87,8 @@ class Historian:
 @functools.cache
 def alone(program: Path, seed: int, kind: str) -> tuple[Entry, Entry]:
     with tempfile.TemporaryDirectory() as scratch:
-        words = words_of(kind, write_inputs(Path(scratch, "history"), seed), Path(scratch))
-        lines = subprocess.run([program, "label", *words, "--threads=1", "--json"], capture_output=True, check=True)
+        for words in commands_of(kind, write_inputs(Path(scratch, "history"), seed), Path(scratch)):
+            lines = subprocess.run([program, "label", *words, "--threads=1", "--json"], capture_output=True, check=True)
         return essence(json.loads(lines.stdout.splitlines()[-1])), reading_of(Path(scratch))["files"]
 
 

@@ -54,7 +54,10 @@ def has_failed(entry: Entry) -> bool:
 class Surveyor:
     def __init__(self, clients: Any, models: Path, store: bucket.Bucket, seed: int) -> None:
         self.clients, self.seed, path = clients, seed, write_survey(models / "survey.zarr", seed)
-        self.ways = [path], [path, "--upload"], [store.upload(path)]
+        # In a store, strips are run and dealt by rows.
+        (folder := models / "strips").mkdir()
+        rasters.write(folder / "survey.tif", zarr.open_array(path)[:], interleave="pixel")
+        self.ways = [path], [path, "--upload"], [store.upload(path)], [f"{store.upload(folder)}/survey.tif"]
 
     def label(self) -> None:
         self.label_as(self.clients.draw.choice(VARIANTS), "survey.tif")

@@ -46,3 +46,39 @@ One demand had become laxer, and is restored.
 
 Two changes had not been read by anybody else. A young job's packs gather for a sixth of its age, where it was an eighth. That changes only when an unsaved entry is written, the cap of 8 s stays, and the test that it satisfies is unchanged.
 A sample is again timed by the wall clock. Its time decides how work is dealt and what a dry run foretells, and no answer depends on either.
+
+## What was found in the last changes
+
+| Find | Way | Outcome |
+|---|---|---|
+| The saving of round 0 hid a standstill | Above | Mended: clients now see that step |
+| A job stood in `publishing` for 31 s while 45 others ended. Its publisher led the cluster, and lost the store just after its commit. Once another node led, it began anew and waited 15 s for the store | Seed 336862 | Mended: it now only repeats its report |
+| An update of a series undoes another reviewer's pins in silence, against promise 138 | Two updates in turn, each with its own pins | It is being mended. The maps were right for the pins that were given |
+| It replaces a date that another program has edited, against promise 139 | An edit with rasterio | It is being mended. The edited map was kept for good |
+| A job that was imported after a recovery stood still for 34 s, and gave no reason for the last 13. It seems that its 24 s began at the import | Seed 573707 | **Open,** and without a test |
+| For 6 s after two sides had met, revoking a user of the other side got 404, with the way round, where jobs got 503 | The same | Left: the operator is told, and nothing is confirmed |
+| In a store, no second machine looks at a commit any more | Reading | An announced break of promise 118. The earlier code also went on if no other machine saw it |
+
+These trials found nothing:
+
+| Mechanism | Trial |
+|---|---|
+| Tiles by rows | Eight seeds of strips and stacks in a store, against the same files on a disk. They had merging, confidences, certificates, odd numbers of shards, a wiped node, windows, updates, series and marginals. The record's surveys now come in strips too |
+| Updates and restores of a series | Nine changes of the settings were refused. Restores were right with a date that had been edited, in a copied folder, and with a map of change that one run had left out. The record has corrected series too |
+| Hedged requests, listings by the last key, reading ahead | They were read, and then recorded |
+
+## The records before the final build
+
+The load was 50 to 320 on 32 cores. No record has a wrong bit.
+
+| Program | Seed | Cluster | Seconds | Faults | Jobs | Breaches |
+|---|---|---|---|---|---|---|
+| 26d8a21e | 131519 | 5 | 708 | 19 | 1,398 | None |
+| 26d8a21e | 336862 | 3 and 4 small workers, a store | 871 | 14 | 1,081 | **The 31 s above.** From 455 s on, thousands of refusals, and what follows from those: workers of 128 MiB have room for about a thousand jobs' records, so that run was too long |
+| 26d8a21e | 369562 | 3 and 4 workers, a store | 307 | 5 | 508 | Four updates that were rightly refused, as above |
+| 26d8a21e | 181997 | 5, with the clients on two cores | 885 | 9 | 307 | The blind spot above. **After two restarts the fifth vote took 65 s to come back,** where the check allows 60. Jobs ended meanwhile |
+| 26d8a21e | 801390 | 3 and 4 workers, a store | 796 | 14 | 749 | None |
+| 26d8a21e | 622093 | 7 | 841 | 9 | 1,150 | None |
+| 26d8a21e | 573707 | 7 | 1,892 | 26 | 2,904 | **The 34 s and the 404 above. Two first lines took 1.1 and 2.1 s.** One cancelled job was done on the other side, which is A19. So are six other answers of 404 and one twin that was not listed yet: see below |
+
+**A late recovery.** Under that load `cluster recover` took 56 to 59 s, where the timetable has 50. The steps after it were then all overdue, so the clients saw both sides in the instant of healing, and not 15 s later. That is the time before the sides have met, which A19 excepts. Those steps now keep their distances.

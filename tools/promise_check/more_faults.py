@@ -6,6 +6,8 @@ from . import bucket, fleet, strains, turnover
 
 # Longer than a job may wait without a reason.
 LONG = 42
+# For how long the two sides of a recovery are cut off.
+APART_SECONDS = 50
 
 
 def dark(who, seconds, at=0, meanwhile=()):
@@ -224,7 +226,7 @@ def recovery_beside_a_quorum(draw, everyone):
     small += everyone[5:][: count - len(small)]
     large = [machine for machine in everyone if machine not in small]
     apart = [Step(0, "hide", small), *severed(small, large), Step(draw.choice([1, 6]), "recover_apart", small)]
-    return [*apart, Step(50, "heal", everyone), Step(65, "reveal", small), Step(65, "claim", [])]
+    return [*apart, Step(APART_SECONDS, "heal", everyone), Step(APART_SECONDS + 15, "reveal", small), Step(APART_SECONDS + 15, "claim", [])]
 
 
 def troubled_merge(draw, everyone):

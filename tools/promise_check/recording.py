@@ -451,6 +451,9 @@ class Saboteur:
                 self.note_memory()
             elif step.deed == "ballast":
                 origin = self.wire.now() - step.at
+            # If the recovery is late, the sides must still have their time to meet before the clients see both.
+            elif step.deed == "recover_apart":
+                origin = max(origin, self.wire.now() - more_faults.APART_SECONDS)
         is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE, *strains.KINDS, fleet.zone_lost) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 

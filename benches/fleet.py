@@ -435,7 +435,7 @@ def main(a: argparse.Namespace) -> bool:
         if not (a.sheets / "sheets/pool.json").exists():
             flags = ["--sheets-only", f"--classes={a.classes}", f"--seed={a.seed}"]
             subprocess.run([sys.executable, TOOLS / "watershed.py", a.sheets, *flags], check=True)
-        store = Store(stack, folder, a)
+        store = Store(stack, folder, a, f"--size={a.side}x{a.side}", f"--layout={a.layout}")
         for run in [run for run in RUNS if run in (a.runs or RUNS) or (run == "calm" and not a.calm_seconds)]:
             models = small_models(store, folder, a) if run == "users" else []
             before, calm_seconds = store.spent(), outcomes.get("calm", Outcome(seconds=a.calm_seconds)).seconds
@@ -472,6 +472,7 @@ if __name__ == "__main__":
     cli.add_argument("--disk", help="of each node, such as 20GiB")
     cli.add_argument("--store", action="store_true", help="keep what is saved in the object store")
     cli.add_argument("--side", type=int, default=65536, help="of the watershed, in pixels")
+    cli.add_argument("--layout", default="watershed", help="of the input, as in tools/store.py")
     cli.add_argument("--classes", type=int, choices=watershed.NETWORKS, default=180)
     cli.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="fresh unless given")
     cli.add_argument(

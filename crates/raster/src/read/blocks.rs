@@ -24,6 +24,9 @@ pub(super) const BLOCK_BYTES_MAX: u64 = 2 << 30;
 
 const KEPT_AT_ONCE: usize = 256 << 10;
 
+/// So many long blocks are decoded at most beyond the one that a tile waits for.
+const WORKED_AHEAD_MAX: usize = 64;
+
 /// A block is read in stripes of about this many bytes, which stay in the processor's cache.
 pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 
@@ -316,6 +319,20 @@ impl<D: Decoder> Blocks<D> {
         Ok(())
     }
 
+    /// Rather than wait while another thread decodes a long block, decodes those after it that are due. All the tiles of a
+    /// row want the same strips in the same order, so one thread would else decode them all.
+    fn work_ahead_of(&self, block: Rect) {
+        let (layout, store) = (self.decoder.layout(), &self.block_store);
+        let following = std::iter::successors(Some(block), |&block| self.decoder.stored_beside(block, true));
+        for next in following.take(WORKED_AHEAD_MAX).take_while(|_| store.is_decoding(layout.number(block))) {
+            if !store.has_block(layout.number(next)) && planner::is_due_and_started(store.packed_key(next)) {
+                // If it is damaged, the tile that reads it will say so.
+                let bytes = next.area() * layout.pixel_bytes();
+                let _ = store.read_block(layout.number(next), bytes, |kept| self.keep(next, kept), |_| Ok(()));
+            }
+        }
+    }
+
     /// Has the disk or the store begin on these pixels.
     pub fn expect(&self, rect: Rect) {
         if ahead::is_foreseeing() {
@@ -528,6 +545,7 @@ impl<D: Decoder> Blocks<D> {
             }
             // A long block waits in memory only if the scratch space has refused it.
             if !self.is_cached() && !self.block_store.key(block).is_there() {
+                self.work_ahead_of(block);
                 let start = |y: u64| (rects::index(block, y, part.left) * pixel_bytes) as u64;
                 let read = |kept: &ScratchBlock| read_rows(&|y, into| kept.read_at(start(y), into));
                 if self.block_store.read_block(

@@ -277,6 +277,16 @@ impl BlockStore {
         self.scratch.lock().unwrap().slots.contains_key(&(self.raster, self.part, block))
     }
 
+    /// Whether some thread is at that block.
+    pub(super) fn is_decoding(&self, block: u64) -> bool {
+        self.scratch
+            .lock()
+            .unwrap()
+            .slots
+            .get(&(self.raster, self.part, block))
+            .is_some_and(|slot| slot.get().is_none())
+    }
+
     /// Has `read` read a block of so many bytes, which `decode` writes if it is missing or damaged. Other threads that
     /// want it meanwhile wait, rather than do the same work. False if it cannot be kept here.
     pub fn read_block(

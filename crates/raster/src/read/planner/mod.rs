@@ -218,6 +218,11 @@ pub(super) fn take(key: Key) -> Option<Packed> {
     if let Phase::Started(started) = phase { started.wait().ok() } else { None }
 }
 
+/// Whether a tile will soon want a block, and it has been asked for.
+pub(super) fn is_due_and_started(key: Key) -> bool {
+    matches!(queue().blocks.get(&key), Some(Entry { due: Some(_), phase: Phase::Started(_), .. }))
+}
+
 /// Fetches a block for its reader, who could not [`take`] it, and with it a run.
 pub(super) fn fetch(file: &dyn Stored, block: Rect) -> Result<Packed, InputError> {
     let mut run = run_around(file, block)?.into_iter();

@@ -1,5 +1,7 @@
 //! The outputs that this node's runners have made, so that a fetch need not read them back from the store.
 //!
+//! Those of an ended job that had to be read back all the same are kept here too.
+//!
 //! They share their memory with the runners' tiles, and outlast those. This is only a cache. A version is found by the
 //! digest of its log, so one that differs from what was saved is never used.
 

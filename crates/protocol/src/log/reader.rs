@@ -86,6 +86,8 @@ pub struct Reader {
     /// Shards' outputs as of a round, with their length and the time at which they were last wanted.
     outputs: BTreeMap<(ShardId, Round), (Outputs, u64, Duration)>,
     own: OwnOutputs,
+    /// The memory that those may take, as of the last tick.
+    own_bytes_max: u64,
     /// The length of the last result that was read, as a guess at the next.
     last_result_bytes: Option<u64>,
     leader: Option<Address>,
@@ -237,7 +239,8 @@ impl Reader {
 
     /// Drops the outputs that nobody has lately wanted, and the readings that the leader does not answer.
     pub fn tick(&mut self, cx: &Context, world: &World, spare_memory: u64) {
-        self.own.trim(world, memory_for_own(cx, spare_memory));
+        self.own_bytes_max = memory_for_own(cx, spare_memory);
+        self.own.trim(world, self.own_bytes_max);
         let is_recent = |then: Duration| cx.since(then) < 3 * cx.config.failure_timeout;
         let is_forgotten = |of: &ShardId| world.mirror.version(of.run.job).is_forgotten();
         self.outputs.retain(|(of, _), (.., last_wanted)| is_recent(*last_wanted) && !is_forgotten(of));
@@ -356,7 +359,9 @@ impl Reader {
             Wish::Outputs(request) => {
                 let outputs = entry::outputs(log, request.round);
                 send_outputs(cx, to, &request, outputs.as_ref());
-                self.remember(cx, of, request.round, outputs?);
+                let outputs = outputs?;
+                self.keep_as_own(world, of, request.round, log, &outputs);
+                self.remember(cx, of, request.round, outputs);
             }
             Wish::Reports(_) => {}
             Wish::Fold(round, kind) => {
@@ -372,6 +377,26 @@ impl Reader {
                 self.puts.insert(op, (of, to.clone(), Message::Stored(of.run, lines)));
             }
         }
+        Some(())
+    }
+
+    /// The painters of a map want each shard several times, in no order, and would have its whole log read each time.
+    fn keep_as_own(
+        &mut self,
+        world: &World,
+        of: ShardId,
+        round: Round,
+        log: &[Entry],
+        outputs: &Outputs,
+    ) -> Option<()> {
+        let plan = world.plan(of.run.job).filter(|_| world.end(of.run.job).is_some())?;
+        let digest = log.iter().rfind(|entry| entry.head.round <= round)?.head.mark.digest;
+        let bytes: usize = outputs.values().map(|output| output.len() + size_of::<Bytes>()).sum();
+        (self.own.bytes + bytes as u64 <= self.own_bytes_max).then_some(())?;
+        // A copy, since a slice would hold on to its whole entry.
+        let copy = |tile| outputs.get(&TileId(tile)).map(|output| Bytes::copy_from_slice(output));
+        let outputs = plan.tiles(of.shard).map(copy).collect::<Option<_>>()?;
+        self.own.add(world, of, ShardOutputs { round, digest, outputs });
         Some(())
     }
 

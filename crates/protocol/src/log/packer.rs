@@ -23,12 +23,12 @@ const WRITES_MAX: usize = 4;
 /// A node that has other work lets entries gather for this long for each node that writes. So all together write about
 /// 500 packs a second, a tenth of what a bucket takes.
 const PAUSE_PER_WRITER: Duration = Duration::from_millis(2);
-/// A write costs as much as a core does for a second. So a long job's entries gather until the node has finished their round,
+/// A write costs as much as a core does for a second. So a job's entries gather until the node has finished their round,
 /// or its threads have worked for this long together. That much is lost with the node.
 const WORK_PER_PACK: Duration = Duration::from_secs(32);
 /// A smaller node counts as having so many threads. A starved runner keeps its round open, and must not hold the others' entries for long.
 const THREADS_MIN: u32 = 4;
-/// A young job loses no more than one part in so many of its age.
+/// A young job loses no more than one part in so many of its age, or a heartbeat.
 const AGE_PART: u32 = 6;
 
 #[derive(Default)]
@@ -85,9 +85,11 @@ impl Queue {
         let pause = (PAUSE_PER_WRITER * writers).min(cx.config.heartbeat);
         let pause = if cx.is_busy { pause } else { pause / 4 };
         let is_round_open = cx.logs.open_rounds.get(&run).is_some_and(|&open| open <= self.oldest_round);
-        let pause = if plan.is_long && is_round_open {
+        let pause = if is_round_open {
             let age = world.ledger(run.job)?.header.as_ref().map(|header| cx.wall.saturating_sub(header.submitted))?;
-            (WORK_PER_PACK / cx.config.profile.threads.max(THREADS_MIN)).min(age / AGE_PART).max(pause)
+            (WORK_PER_PACK / cx.config.profile.threads.max(THREADS_MIN))
+                .min((age / AGE_PART).max(cx.config.heartbeat))
+                .max(pause)
         } else {
             pause
         };

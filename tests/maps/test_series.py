@@ -287,7 +287,6 @@ def test_of_two_certain_dates_that_break_a_rule_one_gives_way():
     assert first != 1 and later == [0, 0]
 
 
-@pytest.mark.known_bug("S801", fails_with="'stalled' == 'converged'")
 def test_a_series_converges_under_never_beside():
     classes = [{"name": "house", "never_beside": "road"}, {"name": "road"}, {"name": "land"}]
     Path("legend.json").write_text(json.dumps({"classes": classes}))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use seamline_model::simd::Simd;
 use seamline_model::{EDGE_UNITS_MAX, Grid, InputError, Isa, Label, Rect, curve};
-use seamline_wavefront::greatest_allowed;
+use seamline_wavefront::greatest_ordinary;
 
 use crate::lanes::{LANES, Vector, Words, splat};
 use crate::layout::Way;
@@ -138,9 +138,16 @@ pub(crate) struct Model {
     pub isa: Isa,
 }
 
-/// The greatest penalty of a grid that forbids no pair, times its greatest strength.
+/// The greatest penalty of a grid that forbids no pair, times its greatest strength. It is raised until four edges that do
+/// forbid theirs cost less than a label that is [clipped](CLIP). A coarser word would stall the sweeps, which move shares
+/// by whole multiples of 64. See journal/bugs/S801-a-series-stalls-under-never-beside.md.
 fn dearest_edge(grid: &dyn Grid) -> u64 {
-    u64::from(grid.strength_max()) * u64::from(grid.penalty().map_or(1, greatest_allowed))
+    const ROOM: u32 = (CLIP as u32 >> DEAREST_BITS) / 4;
+    let penalty = |table: &[u32]| {
+        let span = table.iter().max().zip(table.iter().min()).map_or(0, |(most, least)| most - least);
+        greatest_ordinary(table).max(span.div_ceil(ROOM))
+    };
+    u64::from(grid.strength_max()) * u64::from(grid.penalty().map_or(1, penalty))
 }
 
 fn check_date(grid: &dyn Grid, first: &dyn Grid) -> Result<(), InputError> {
@@ -187,7 +194,7 @@ impl Model {
         let mut dearest = dates.iter().map(|grid| dearest_edge(&**grid)).fold(changes.cost, u64::max);
         // A rule can force a label that costs far more than weak edges do. The steps of scores with fractions show that
         // range, unless they have been fitted to an edge that forbids its pair.
-        let is_ordinary = |table: &Table| greatest_allowed(&table.penalties) == table.greatest;
+        let is_ordinary = |table: &Table| greatest_ordinary(&table.penalties) == table.greatest;
         if changes.forbidden.contains(&true) && dates[0].remainders().in_costs && tables.iter().all(is_ordinary) {
             dearest = dearest.max(1 << (13 + dates[0].score_shift()));
         }

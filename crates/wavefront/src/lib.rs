@@ -54,7 +54,7 @@ mod tile;
 
 pub use cell::{Message, Seam};
 pub use model::Model;
-pub use table::greatest_allowed;
+pub use table::{greatest_allowed, greatest_ordinary};
 pub use tile::{BlockFlows, Effort, Flows, Score, Solved, Start, Tile, Witness};
 
 #[cfg(test)]

@@ -25,10 +25,19 @@ const GROUPS_MAX: usize = 32;
 pub(crate) const FORBIDDEN: i16 = -1;
 
 /// The greatest penalty above the least, leaving out one that forbids its pairs.
+pub fn greatest_ordinary(table: &[u32]) -> u32 {
+    greatest_above_least(table, true)
+}
+
+/// The same for the kernels of a single date, which may [not tell](TELLS_FORBIDDEN_PAIRS) such a penalty from others.
 pub fn greatest_allowed(table: &[u32]) -> u32 {
+    greatest_above_least(table, TELLS_FORBIDDEN_PAIRS)
+}
+
+fn greatest_above_least(table: &[u32], leaves_out_forbidding: bool) -> u32 {
     let (least, most) = (table.iter().copied().min().unwrap_or(0), table.iter().copied().max().unwrap_or(0));
     let next = table.iter().filter(|&&penalty| penalty < most).max().map_or(0, |next| next - least);
-    if TELLS_FORBIDDEN_PAIRS && next > 0 && (most - least) / next >= FORBIDDING_RATIO { next } else { most - least }
+    if leaves_out_forbidding && next > 0 && (most - least) / next >= FORBIDDING_RATIO { next } else { most - least }
 }
 
 /// A penalty, as a part of the greatest that is allowed.

@@ -71,10 +71,35 @@ So **the aim of 1 µs is mostly met where round 1 or 2 is enough, and missed by 
 
 The dearest ordinary edge or change has 19 bits, and costs are clipped at 25. Only a rule can force a clipped cost, and the bound is then low, so such a job stalls with a true gap. But a masked class looks no dearer than any other clipped one, and could be the cheapest way round a rule. `masks` therefore gives such a pixel its exact best history, or refuses the job with the place if it has none.
 
+## The watershed, 180 classes and 40 dates
+
+These are single runs of the command in the quick profile, at a load of 100 to 400 on 32 cores. Times are processor time, from the files to the maps.
+
+The watershed has 3072 x 3072 pixels, of which 6.4 million have data. Its four years have the same layout. In each, a tenth of the chunks is missing as if under clouds, and from the second on a land chunk is replaced by another with a chance of 0.15. So most ground is the same in all years, which flatters the series.
+The two other places are the first four years of `benches/yearly_maps.py`, at 512 x 512 pixels, with the network of 180 classes. All have a guide and a smoothing of 2.
+
+| Four years of 180 classes | Apart: rounds, seconds | As a series: round, seconds | Ratio |
+|---|---|---|---|
+| A dense town | 1 or 2, 3.5 | 1, 8.7 | 2.5 |
+| Another place | 9 to 26, 21.3 | 3, 15.1 | 0.7 |
+| The watershed's upper half, which has no coast | 1, 5.3 | 1, 14.8 | 2.8 |
+| **The whole watershed** | 6, 10.6 | 43, 588 | **56** |
+
+**The aim of four times is met on land, and missed by far with a sea.** Round 1 of the whole took 43 s and left 0.53%, and its worst tile was at sea, with 66%. A single date solves such an area on cells in five more rounds. A series has no cells, and each of its visits starts cold. It reached 0.2% in round 6 and 0.12% in round 17.
+
+On three core nodes and two workers with a store, that same job had one process's digest, bound and maps. One worker was killed and wiped in round 1, the leader was killed after round 2, and both workers were killed and wiped after round 6.
+
+| Dates | 2 | 5 | 10 | 20 | 40 |
+|---|---|---|---|---|---|
+| µs for a pixel and date | 0.79 | 0.77 | 0.85 | 0.83 | 0.79 |
+| Most resident MiB, on one thread | 236 | 236 | 299 | 495 | 870 |
+
+That is the dense town with five classes, its six years over and over, and no rules. All ended in round 1. **Time is linear in the dates,** and memory grows by 19 MiB for each. The first two figures of memory are probably those of the measuring process, which the command inherits.
+
 ## What is left
 
-1. **`never_beside` between classes that often touch.** With buildings kept from roads in a dense town, one crop of six stayed at 1%, even as one tile, and another missed 0.1% narrowly. On that place the command stalled at 1.6%, after 15 rounds and 43 µs. One of its dates alone took 18 rounds and 22 µs. Whether the relaxation or the labeling is at fault is not known. Expansion moves on one date, with the steps as costs, would tell.
+1. **`never_beside` against `never_becomes`.** Most stalls under `never_beside` came from [too coarse a unit](bugs/S801-a-series-stalls-under-never-beside.md), which is mended. One remains where the two rules contradict the scores together.
 2. **Later visits start cold,** and solve the whole tile to mend one seam. Keeping the shares near poor seams would bring the hard crops near 1 µs.
 3. **16 bits and bare cells,** by joining `wavefront`, should halve the sweeps' time at least.
-4. **A sea that is flat on all dates** has no coarse cells, and is untested.
+4. **A sea that is flat on all dates** has no coarse cells, and takes the 56 times above. It is the largest gap.
 5. With 180 classes and more than about 13 dates, tiles shrink to 128 pixels for their memory, and that crop's gap after round 1 was 1.5% for 1.1%.

@@ -297,6 +297,18 @@ def test_a_series_converges_under_never_beside():
     assert rasters.run("label", *inputs, *options, "--legend", "legend.json")["status"] == "converged"
 
 
+@pytest.mark.known_bug("S901", fails_with="'stalled' == 'converged'")
+def test_a_series_converges_where_a_house_is_built_on_a_road_that_it_may_not_touch():
+    classes = [{"name": "house", "never_beside": "road"}, {"name": "road", "never_becomes": "land"}, {"name": "land"}]
+    Path("legend.json").write_text(json.dumps({"classes": classes}))
+    logits = np.random.default_rng(1).normal(size=(2, 3, 24, 24)).astype(np.float32)
+    logits[:, 1] += 3
+    logits[1, 0, 8:16, 8:16] += 12
+    inputs = [rasters.write(f"{date}.tif", it, photometric="minisblack") for date, it in enumerate(logits)]
+    options = "--scores", "logits", "--trust-input", "--legend", "legend.json", "-o", "{date}.npy"
+    assert rasters.run("label", *inputs, *options)["status"] == "converged"
+
+
 def test_no_map_is_replaced_unless_all_can_be():
     options = (write_flat("a.tif", 0), write_flat("b.tif", 1), *write_rules(), "-o", "{date}-map.tif")
     write_flat("b-map.tif", 0)

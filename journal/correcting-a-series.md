@@ -22,6 +22,7 @@ Merging, holes, uploads, the writers, the one commit and the certificate needed 
 - **Content decides what has changed.** In round 0 each tile hashes its planes and its pins. No file's time or version is compared, so there is no `--changed`.
 - **The maps are not read.** After `--min-area` they are not the solver's labels, and to hold those would never converge. The solver's outputs lie among the first map's extras instead. The same labels merge in the same way, so far patches stay too.
 - **A changed tile starts from its old labels,** once they obey its new pins and holes. Its four neighbours are free from round 1. Calls go on from there by the single date's `Reach`, but only to tiles that are in debt.
+- **We first left out two promises of a single date,** and a checker found both: an update undid another reviewer's pins in silence, and set a hand-edited date aside. Each tile now keeps a mask of its pins, and a date whose bytes differ is refused, even if only a viewer's statistics have changed them.
 - **An update is whole by itself,** so `fetch` can write it anywhere. It only may not replace another update of its parent, which the lineage tells.
 
 ## What it gains, and what it costs

@@ -1,8 +1,10 @@
 """Updates and restores of a series, against the model as the documents define it."""
 
+import shutil
 import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import jobs
@@ -53,6 +55,21 @@ def test_an_update_needs_the_maps_and_the_settings_of_one_run():
     section = max(Path("maps/2021").glob(".seamline/*/extras/*/0-0"), key=lambda it: it.stat().st_mtime_ns)
     section.write_bytes(section.read_bytes()[:-1])
     assert "damaged" in label(0, 1, 1, options=["--hold", 2020, "--update"]).stderr
+
+
+def test_an_update_tells_of_undone_pins_and_refuses_an_edited_date():
+    def update(*columns):
+        pins = np.full((30, 40), HOLE, np.uint8)
+        pins[7, columns] = 2
+        return label(0, 0, options=["--update", "--pins", f"2021={rasters.write('pins.tif', pins)}"])
+
+    jobs.output_of(label(0, 0))
+    runs = [update(3), update(3, 9), update(9)]
+    assert [(run.returncode, "undoes corrections" in run.stderr) for run in runs] == [(0, False), (0, False), (0, True)]
+    shutil.copytree("maps", "copy")
+    jobs.output_of(label(0, 0, options=["--update"], output="copy/{date}/map.tif"))
+    write_flat("maps/2021/map.tif", 1)
+    assert "edited" in update(9).stderr
 
 
 def test_a_restore_brings_back_all_dates_or_none():

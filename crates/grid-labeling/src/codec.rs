@@ -32,7 +32,7 @@ pub fn decompress(bytes: &[u8]) -> Vec<u8> {
     size.map_or(Vec::new(), |size| inflate(bytes, size as usize).expect("a record of this version"))
 }
 
-pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
+pub fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size_max)).ok()
 }
 

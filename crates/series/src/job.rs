@@ -154,10 +154,13 @@ impl Algorithm for Series {
         let (rect, dates, labels) = (self.tiling().rect(TileId(0)), self.model.dates.len(), self.model.labels);
         let plane_bytes = self.model.dates.iter().map(|grid| grid.plane_bytes()).sum();
         let borders = [rect.height, rect.width].map(|edges| End::bytes_max(edges, dates, labels) + NOTE_BYTES);
+        let pin_bytes = seamline_grid_labeling::codec::compressed_max((dates * rect.area()).div_ceil(8));
         Needs {
             workspace_bytes: workspace_bytes(rect, dates, labels, plane_bytes),
             border_bytes: 2 * (borders[0] + borders[1]) as u64,
-            output_bytes: (dates * (seamline_grid_labeling::output::bytes_max(rect.area()) + 8) + NOTE_BYTES) as u64,
+            output_bytes: (dates * (seamline_grid_labeling::output::bytes_max(rect.area()) + 8)
+                + pin_bytes
+                + NOTE_BYTES) as u64,
             usual_record_bytes: (dates * (rect.area() / 16 + 24 * (rect.height + rect.width)) + 512) as u64,
             tile_micros: (dates * rect.area()) as u64,
             ..Needs::default()

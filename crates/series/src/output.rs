@@ -4,20 +4,31 @@ use bytes::Bytes;
 use seamline_grid_labeling::output::{self, History};
 use seamline_model::report::Digest;
 use seamline_model::{Label, Rect, codec};
+use serde::{Deserialize, Serialize};
 
 /// The fingerprint of a tile without any data.
 pub(crate) const NO_DATA: u64 = 0;
 
-/// From each date's labels, row by row, the gap inside the tile, and the [fingerprint](crate::tile::Source::fingerprint) of its input.
-pub(crate) fn encode(labels: &[Vec<Label>], gap: f32, fingerprint: u64) -> Bytes {
+/// What an update must know of a tile's input.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Input {
+    /// See [`Source::fingerprint`](crate::tile::Source::fingerprint).
+    pub fingerprint: u64,
+    /// See [`Source::pin_mask`](crate::tile::Source::pin_mask).
+    pub pin_mask: Bytes,
+}
+
+/// From each date's labels, row by row, and the gap inside the tile.
+pub(crate) fn encode(labels: &[Vec<Label>], gap: f32, input: Input) -> Bytes {
     let of_date = |labels: &Vec<Label>| {
         output::record(History::default(), Vec::<()>::new(), (), gap, output::Labels::Solved(labels)).output
     };
-    codec::encode(&(Vec::from_iter(labels.iter().map(of_date)), fingerprint))
+    codec::encode(&(Vec::from_iter(labels.iter().map(of_date)), input))
 }
 
-pub(crate) fn decode_fingerprint(output: &[u8]) -> Option<u64> {
-    postcard::from_bytes::<(Vec<&[u8]>, u64)>(output).ok().map(|(_, fingerprint)| fingerprint)
+/// An empty output is that of a tile without data.
+pub(crate) fn decode_input(output: &[u8]) -> Input {
+    postcard::from_bytes::<(Vec<&[u8]>, Input)>(output).map(|(_, input)| input).unwrap_or_default()
 }
 
 /// One date's part of a tile's output, which can be read like that of a job of a single date. Dates count from 0.

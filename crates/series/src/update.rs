@@ -50,6 +50,7 @@ pub struct Border {
 pub struct Note {
     series: series::Note,
     has_changed: bool,
+    undoes_pins: bool,
     /// `None` while it is held.
     reach: Option<Reach>,
 }
@@ -67,6 +68,9 @@ struct Changes {
     /// Those that are free, and the least rectangle that holds them all.
     woken_tiles: u64,
     extent: Option<Rect>,
+    /// Those in which pins of the parent are gone or have another class, and the first of them.
+    undone_tiles: u64,
+    first_undone: Option<Rect>,
 }
 
 /// That of any series, whose last event also says what has changed.
@@ -116,16 +120,25 @@ impl Updating {
         Updating { policy: UpdatePolicy { series: LabelPolicy { ..series.policy }, parent: version }, series, parent }
     }
 
-    fn has_changed(&self, tile: TileId) -> Result<bool, InputError> {
-        let (model, rect) = (&self.series.model, self.series.tiling().rect(tile));
-        let now = if model.is_void(rect)? { NO_DATA } else { Source::read(model, rect)?.fingerprint() };
-        Ok(output::decode_fingerprint(&self.parent.output(tile)?).unwrap_or(NO_DATA) != now)
+    /// The note of round 0.
+    fn examine(&self, tile: TileId) -> Result<Note, InputError> {
+        let (model, rect, output) = (&self.series.model, self.series.tiling().rect(tile), self.parent.output(tile)?);
+        let (old, source) =
+            (output::decode_input(&output), (!model.is_void(rect)?).then(|| Source::read(model, rect)).transpose()?);
+        let has_changed = old.fingerprint != source.as_ref().map_or(NO_DATA, Source::fingerprint);
+        let undoes = |source: Source| {
+            let labels: Option<Vec<_>> =
+                (0..model.dates.len()).map(|date| output::decode_labels(&output, rect, date)).collect();
+            labels.is_none_or(|labels| source.undoes_pins(&old.pin_mask, &labels))
+        };
+        let undoes_pins = has_changed && !old.pin_mask.is_empty() && source.is_none_or(undoes);
+        Ok(Note { has_changed, undoes_pins, ..Note::default() })
     }
 
     /// The parent's output, if it has labels that a visit can start from.
     fn inheritance(&self, tile: TileId) -> Result<Bytes, InputError> {
         let (model, rect, output) = (&self.series.model, self.series.tiling().rect(tile), self.parent.output(tile)?);
-        if output::decode_fingerprint(&output).is_none_or(|fingerprint| fingerprint == NO_DATA) {
+        if output::decode_input(&output).fingerprint == NO_DATA {
             return Ok(Bytes::new());
         }
         let is_sound = |date| {
@@ -151,7 +164,7 @@ impl Certifiable for Updating {
         let (tiling, mut inner, mut note) = (self.series.tiling(), inner_turn(&turn), turn.record.note);
         let visits = note.series.standing.visits;
         if turn.round == 0 {
-            note.has_changed = self.has_changed(turn.tile)?;
+            note = self.examine(turn.tile)?;
         } else if visits == 0 {
             inner.record.output = self.inheritance(turn.tile)?;
         }
@@ -213,8 +226,14 @@ impl Algorithm for Updating {
 
     fn partial_sums(&self, tile: TileId, record: RecordOf<Self>, inbox: Vec<Border>) -> UpdateSums {
         let extent = record.note.reach.map(|_| self.series.tiling().rect(tile));
-        let changes =
-            Changes { changed_tiles: record.note.has_changed.into(), woken_tiles: extent.is_some().into(), extent };
+        let first_undone = record.note.undoes_pins.then(|| self.series.tiling().rect(tile));
+        let changes = Changes {
+            undone_tiles: first_undone.is_some().into(),
+            first_undone,
+            changed_tiles: record.note.has_changed.into(),
+            woken_tiles: extent.is_some().into(),
+            extent,
+        };
         UpdateSums { series: self.series.partial_sums(tile, inner_record(&record), inner_borders(&inbox)), changes }
     }
 }
@@ -225,6 +244,13 @@ impl Sum for UpdateSums {
             changed_tiles: self.changes.changed_tiles + other.changes.changed_tiles,
             woken_tiles: self.changes.woken_tiles + other.changes.woken_tiles,
             extent: self.changes.extent.into_iter().chain(other.changes.extent).reduce(hull),
+            undone_tiles: self.changes.undone_tiles + other.changes.undone_tiles,
+            first_undone: self
+                .changes
+                .first_undone
+                .into_iter()
+                .chain(other.changes.first_undone)
+                .min_by_key(|it| (it.top, it.left)),
         };
         UpdateSums { series: self.series.merge(other.series), changes }
     }

@@ -13,6 +13,7 @@ use seamline_model::algorithm::{RecordOf, Turn};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Label, Planes, Record, Rect, Round, Side, TileId, codec};
 
+use crate::output::Input;
 use crate::palette::Palettes;
 use crate::seam::{self, End, OpenEnd};
 use crate::series::{Border, Note, Series};
@@ -132,7 +133,7 @@ impl Series {
             turn.record.borders.clone(),
             note,
             &vec![vec![0; rect.area()]; self.model.dates.len()],
-            output::NO_DATA,
+            Input::default(),
         )
     }
 
@@ -143,7 +144,7 @@ impl Series {
         borders: Vec<Border>,
         mut note: Note,
         labels: &[Vec<Label>],
-        fingerprint: u64,
+        input: Input,
     ) -> Result<RecordOf<Self>, InputError> {
         let rect = self.tiling().rect(turn.tile);
         let digests = labels.iter().enumerate().map(|(date, labels)| output::digest_of(rect, date, labels));
@@ -153,7 +154,7 @@ impl Series {
             _ => turn.record.note.offset,
         };
         let gap = note.inside.gap as f32 / (note.inside.energy - note.inside.gap).max(1) as f32;
-        Ok(Record { borders, note, output: output::encode(labels, gap, fingerprint) })
+        Ok(Record { borders, note, output: output::encode(labels, gap, input) })
     }
 
     fn effort_of(&self, turn: &Turn<'_, Self>) -> Effort {
@@ -232,6 +233,12 @@ impl Series {
             let border_bytes = before.border_bytes + borders.iter().map(|border| border.end.len() as u64).sum::<u64>();
             Note { input_hash, border_bytes, pixel_sweeps: before.pixel_sweeps + tile.pixel_sweeps(), ..note }
         };
-        self.seal(turn, borders, note, &labels, source.fingerprint())
+        self.seal(
+            turn,
+            borders,
+            note,
+            &labels,
+            Input { fingerprint: source.fingerprint(), pin_mask: source.pin_mask() },
+        )
     }
 }

@@ -33,10 +33,17 @@ pub fn plan_series_update<E: From<InputError> + From<OutputError>>(
     if index.map.dates.as_ref().is_none_or(|old| old.held != dates.held) {
         return Err(refusal("it was made with another --hold").into());
     }
-    for other in beginning.logs()?.iter().take(dates.written().len()).skip(1) {
+    for other in beginning.logs()?.iter().take(dates.written().len()) {
         let other = Log::read(other.place().to_string().as_ref())?;
         if other.current().is_none_or(|version| version.about[RUN] != parent.version.about[RUN]) {
             let why = format!("{} was not written together with it", other.place());
+            return Err(parent.unless_replaced(refusal(&why)).into());
+        }
+        if !other.parent()?.map_or(Ok(false), |version| version.is_as_written())? {
+            let why = format!(
+                "another program has edited, rewritten or removed {}. Give corrections as --pins",
+                other.place()
+            );
             return Err(parent.unless_replaced(refusal(&why)).into());
         }
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use fearless_simd::prelude::*;
+use seamline_grid_labeling::codec::{compress, inflate};
 use seamline_model::planes::{Block, Costs, Rim, SIDE};
 use seamline_model::report::Digest;
 use seamline_model::simd::Simd;
@@ -68,6 +70,20 @@ impl<'a> Source<'a> {
         }
         let pins = Vec::from_iter(self.pins.iter().flat_map(|pin| [pin.is_some().into(), pin.unwrap_or(0)]));
         Digest::of(&self.hash().to_le_bytes(), &pins).0[0] as u64 | 1
+    }
+
+    /// A bit for each pixel and date that has a pin, compressed. It is empty if none has.
+    pub fn pin_mask(&self) -> Bytes {
+        let byte = |pins: &[Option<Label>]| pins.iter().rev().fold(0, |byte, pin| byte << 1 | u8::from(pin.is_some()));
+        if self.pins.is_empty() { Bytes::new() } else { compress(&Vec::from_iter(self.pins.chunks(8).map(byte))) }
+    }
+
+    /// Whether it lacks a pin of an earlier input, which had this mask and got these labels, or gives one another class.
+    pub fn undoes_pins(&self, mask: &[u8], labels: &[Vec<Label>]) -> bool {
+        let (dates, count) = (labels.len(), labels.len() * self.rect.area());
+        let mask = inflate(mask, count.div_ceil(8)).unwrap_or_default();
+        let mut pinned = (0..count).filter(|&at| mask.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1));
+        pinned.any(|at| self.pins.get(at).copied().flatten() != Some(labels[at % dates][at / dates]))
     }
 
     /// Makes the labels of an earlier input obey its own holes and pins.

@@ -102,16 +102,26 @@ pub(super) fn answer_in_place(in_place: InPlace, best: BestView, frontend: &mut 
     Answer { files, written, best, window: None }
 }
 
+fn warn_of_undone_pins(tiles: u64, [top, left]: [u64; 2], frontend: &mut impl Frontend) {
+    frontend.warn(&format!(
+        "this undoes corrections: in {tiles} of its tiles, the first at row {top} and column {left}, the map has pins that \
+         are now gone or of another class. If they are somebody else's, give the pins of both and update again"
+    ));
+}
+
+/// Tells of the pins that the update of a series undoes, which only its tiles can find.
+pub(super) fn warn_after(task: &Task, done: &serde_json::Value, frontend: &mut impl Frontend) {
+    let update = &done["update"];
+    if let (Task::UpdateSeries(_), Some(tiles @ 1..)) = (task, update["undone_tiles"].as_u64()) {
+        let first = ["top", "left"].map(|key| update["first_undone"][key].as_u64().unwrap_or(0));
+        warn_of_undone_pins(tiles, first, frontend);
+    }
+}
+
 /// Tells what an update that is about to run does beyond what was asked.
 pub(super) fn warn_of(planned: &Planned, frontend: &mut impl Frontend) {
     if let Some(first) = planned.undone_pins.first() {
-        frontend.warn(&format!(
-            "this undoes corrections: in {} of its tiles, the first at row {} and column {}, the map has pins that are \
-                 now gone or of another class. If they are somebody else's, give the pins of both and update again",
-            planned.undone_pins.len(),
-            first.top,
-            first.left
-        ));
+        warn_of_undone_pins(planned.undone_pins.len() as u64, [first.top, first.left], frontend);
     }
     if planned.lacks_versions && !planned.is_outdated {
         frontend.notes()("the map does not record the versions of its input's files, so all of the input is read");

@@ -6,7 +6,7 @@ use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ pub struct Pulse(Arc<Signs>);
 #[derive(Default)]
 struct Signs {
     has_beaten: AtomicBool,
+    beats: AtomicU64,
     has_advanced: AtomicBool,
     steps_expected: AtomicUsize,
     steps_done: AtomicUsize,
@@ -115,7 +116,53 @@ pub(crate) fn account() -> Option<Arc<Account>> {
 
 /// Says that this thread is about to ask a disk or a server for something, and so has had what it last asked for.
 pub fn beat() {
-    CURRENT.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.0.has_beaten.store(true, Ordering::Relaxed)));
+    CURRENT.with_borrow(|pulse| {
+        if let Some(Pulse(signs)) = pulse {
+            signs.has_beaten.store(true, Ordering::Relaxed);
+            signs.beats.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+}
+
+/// A lock that is held while reading. Those who wait for it share its holder's signs of life, so that they are not taken for
+/// hung behind a read that is only slow.
+#[derive(Default)]
+pub struct ReadingLock {
+    holder: Mutex<Option<Pulse>>,
+    released: Condvar,
+}
+
+/// It releases its [`ReadingLock`] when it is dropped.
+pub struct ReadingGuard<'a>(&'a ReadingLock);
+
+impl ReadingLock {
+    /// Waits until it is free.
+    pub fn lock(&self) -> ReadingGuard<'_> {
+        let mut holder = self.holder.lock().unwrap();
+        while let Some(Pulse(signs)) = holder.clone() {
+            let beats = signs.beats.load(Ordering::Relaxed);
+            holder = self.released.wait_timeout(holder, WAIT).unwrap().0;
+            if signs.beats.load(Ordering::Relaxed) != beats && Arc::as_ptr(&signs).addr() != Pulse::current().id() {
+                beat();
+            }
+        }
+        *holder = Some(Pulse::current());
+        ReadingGuard(self)
+    }
+
+    /// Takes it only if it is free.
+    pub fn try_lock(&self) -> Option<ReadingGuard<'_>> {
+        let mut holder = Some(self.holder.lock().unwrap()).filter(|holder| holder.is_none())?;
+        *holder = Some(Pulse::current());
+        Some(ReadingGuard(self))
+    }
+}
+
+impl Drop for ReadingGuard<'_> {
+    fn drop(&mut self) {
+        *self.0.holder.lock().unwrap() = None;
+        self.0.released.notify_one();
+    }
 }
 
 /// What `work` gives, and the path or URL of every file that it has opened.
@@ -179,4 +226,26 @@ pub fn unless_it_hangs<T: Send + 'static>(
     }
     beat();
     Some(thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn who_waits_for_a_lock_is_alive_only_while_its_holder_is() {
+        let (lock, holder, waiter) = (ReadingLock::default(), Pulse::default(), Pulse::default());
+        let guard = holder.during(|| lock.lock());
+        thread::scope(|scope| {
+            scope.spawn(|| waiter.during(|| drop(lock.lock())));
+            thread::sleep(2 * WAIT);
+            assert!(!waiter.take() && lock.try_lock().is_none());
+            while !waiter.take() {
+                holder.during(beat);
+                thread::sleep(WAIT / 10);
+            }
+            drop(guard);
+        });
+        assert!(lock.try_lock().is_some());
+    }
 }

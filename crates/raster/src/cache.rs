@@ -15,8 +15,9 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, MutexGuard, Weak};
 
+use seamline_io::pulse::ReadingLock;
 use seamline_io::{PerProcess, memory};
 use seamline_model::Rect;
 
@@ -136,7 +137,7 @@ struct Cache {
     queues: [Queue; HELD + 1],
     clock: u64,
     /// A lock for each entry that some thread is making.
-    makers: BTreeMap<Key, Weak<Mutex<()>>>,
+    makers: BTreeMap<Key, Weak<ReadingLock>>,
     granted: u64,
     visits: usize,
     awaited: usize,
@@ -274,14 +275,14 @@ impl Key {
             return Ok(value);
         }
         let maker = cache().maker(work);
-        let _alone = maker.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        let _alone = maker.lock();
         self.get().map_or_else(make, Ok)
     }
 
     /// Runs `make` unless the entry is there, or another thread is at that `work`.
     pub fn make_if_missing(self, work: Key, make: impl FnOnce()) {
         let maker = cache().maker(work);
-        if let Ok(_alone) = maker.try_lock()
+        if let Some(_alone) = maker.try_lock()
             && !self.is_there()
         {
             make();
@@ -497,7 +498,7 @@ impl Cache {
         shared + self.lent
     }
 
-    fn maker(&mut self, work: Key) -> Arc<Mutex<()>> {
+    fn maker(&mut self, work: Key) -> Arc<ReadingLock> {
         self.makers.retain(|_, maker| maker.strong_count() > 0);
         let maker = self.makers.get(&work).and_then(Weak::upgrade).unwrap_or_default();
         self.makers.insert(work, Arc::downgrade(&maker));

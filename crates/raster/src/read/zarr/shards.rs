@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
+use seamline_io::pulse::ReadingLock;
 use seamline_model::InputError;
 use seamline_store::{Object, Place};
 use serde_json::{Value, json};
@@ -40,7 +41,7 @@ pub(super) struct Shards {
 #[derive(Default)]
 struct Slot {
     shard: OnceLock<Arc<Shard>>,
-    opening: Mutex<()>,
+    opening: ReadingLock,
 }
 
 struct Shard {
@@ -142,7 +143,7 @@ impl Shards {
 
     fn shard(&self, store: &Store, indices: &[u64], most: usize) -> Result<Option<Arc<Shard>>, InputError> {
         let slot = manifest::recent(&self.open, indices.to_vec(), most);
-        let _alone = slot.opening.lock().unwrap();
+        let _alone = slot.opening.lock();
         if slot.shard.get().is_none() {
             let Some(object) = store.open(self.files.chunk_key(indices).as_str())? else { return Ok(None) };
             let damaged = || object.place.invalid("the index of this shard is damaged; write the array again");

@@ -88,15 +88,17 @@ impl Drop for Request {
 }
 
 impl Request {
+    /// `bytes` is its length, or 0 if that is not known.
     fn start(
         remote: &Remote,
         site: Arc<Site>,
+        bytes: u64,
         read: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<Arc<Request>> {
         let (pulse, is_awaited) = (Pulse::current(), Arc::new(Notify::new()));
         let (can_wait, signal) = (pulse.can_wait(), is_awaited.clone());
         let task = remote.spawn(async move {
-            let _room = if can_wait { site.room_ahead(&signal).await } else { None };
+            let _room = if can_wait { site.room_ahead(bytes, &signal).await } else { None };
             read.await;
         })?;
         Ok(Arc::new(Request { task, pulse, is_awaited }))
@@ -127,7 +129,7 @@ impl Remote {
         let read = async move {
             let _ = sender.send(get.await.map_err(|error| place.unreadable(explain(error))));
         };
-        Ok(Coming(State::OnItsWay(receiver, Request::start(&self, its_site, read)?)))
+        Ok(Coming(State::OnItsWay(receiver, Request::start(&self, its_site, 0, read)?)))
     }
 
     /// Some ranges of the file with this stamp, none of them empty, in as few requests as pay.
@@ -141,6 +143,7 @@ impl Remote {
             };
             let (mut parts, receivers): (Vec<_>, Vec<_>) = members.iter().map(part).unzip();
             let (remote, its_site, its_place, turns) = (self.clone(), site.clone(), place.clone(), turns.clone());
+            let bytes = span.end - span.start;
             let read = async move {
                 let _turn = turns.acquire().await;
                 let error = match remote.read_span(&its_site, span, stamp, &mut parts).await {
@@ -151,7 +154,7 @@ impl Remote {
                     let _ = sender.send(Err(error.clone()));
                 }
             };
-            let request = Request::start(self, site.clone(), read);
+            let request = Request::start(self, site.clone(), bytes, read);
             coming.extend(members.into_iter().zip(receivers).map(|(member, receiver)| match &request {
                 Ok(request) => (member, Coming(State::OnItsWay(receiver, request.clone()))),
                 Err(error) => (member, Coming::here(Err(place.unreadable(error)))),

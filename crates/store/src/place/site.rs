@@ -21,6 +21,12 @@ const GETS_MAX: [usize; 2] = [512, 32];
 /// The same for requests that nobody waits for yet.
 const AHEAD_MAX: [usize; 2] = [384, 32];
 
+/// The large ones among those may bring so many mebibytes for each core, and no fewer than so many in all. More would only
+/// share the same link, so that each came later. See journal/what-a-nodes-threads-wait-for.md.
+const AHEAD_MIB_PER_CORE: usize = 32;
+const AHEAD_MIB_MIN: usize = 256;
+const LARGE_MIB: u64 = 2;
+
 /// The usual delay is the median of so many answers.
 const DELAYS_KEPT: usize = 31;
 
@@ -42,6 +48,7 @@ static SITES: PerProcess<BTreeMap<String, Arc<Site>>> = PerProcess::new(BTreeMap
 pub(super) struct Site {
     pub turns: Turns,
     ahead: Semaphore,
+    ahead_mib: Semaphore,
     answers: Mutex<Answers>,
 }
 
@@ -75,14 +82,25 @@ impl Site {
 
     fn new(is_web_server: bool) -> Site {
         let kind = usize::from(is_web_server);
-        Site { turns: Turns::new(GETS_MAX[kind]), ahead: Semaphore::new(AHEAD_MAX[kind]), answers: Mutex::default() }
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+        Site {
+            turns: Turns::new(GETS_MAX[kind]),
+            ahead: Semaphore::new(AHEAD_MAX[kind]),
+            ahead_mib: Semaphore::new(AHEAD_MIB_MIN.max(AHEAD_MIB_PER_CORE * cores)),
+            answers: Mutex::default(),
+        }
     }
 
-    /// Waits until there is room for one more request that reads ahead, or until a reader waits for this one.
-    pub async fn room_ahead(&self, is_awaited: &Notify) -> Option<SemaphorePermit<'_>> {
+    /// Waits until there is room for one more request that reads so many bytes ahead, or until a reader waits for this one.
+    pub async fn room_ahead(&self, bytes: u64, is_awaited: &Notify) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
+        let room = async {
+            let mib = (bytes >> 20).min(AHEAD_MIB_MIN as u64);
+            let for_bytes = if mib >= LARGE_MIB { self.ahead_mib.acquire_many(mib as u32).await.ok() } else { None };
+            [for_bytes, self.ahead.acquire().await.ok()]
+        };
         tokio::select! {
             biased;
-            room = self.ahead.acquire() => room.ok(),
+            room = room => Some(room),
             () = is_awaited.notified() => None,
         }
     }
@@ -143,6 +161,8 @@ impl Answers {
 mod tests {
     use std::cell::Cell;
 
+    use futures_util::FutureExt;
+
     use super::*;
 
     /// The requests that 1,000 reads take and the slowest read's milliseconds, if a request takes so many by its number.
@@ -158,6 +178,22 @@ mod tests {
             slowest = slowest.max(began.elapsed());
         }
         (requests.get(), slowest.as_millis())
+    }
+
+    #[tokio::test]
+    async fn large_requests_wait_for_those_ahead_of_them_unless_a_reader_waits() {
+        const LARGE_BYTES: u64 = 32 << 20;
+        let (site, nobody, reader) = (Site::new(false), Notify::new(), Notify::new());
+        let enter = |bytes, is_awaited| site.room_ahead(bytes, is_awaited).now_or_never();
+        let most = site.ahead_mib.available_permits() / 32;
+        let mut under_way = Vec::from_iter(std::iter::from_fn(|| enter(LARGE_BYTES, &nobody)));
+        assert_eq!(under_way.len(), most.min(AHEAD_MAX[0]));
+        reader.notify_one();
+        assert!(enter(LARGE_BYTES, &reader).is_some());
+        under_way.pop();
+        assert!(
+            enter(LARGE_BYTES, &nobody).is_some_and(|_room| enter(1 << 20, &nobody).is_some() == (most < AHEAD_MAX[0]))
+        );
     }
 
     #[tokio::test(start_paused = true)]

@@ -226,7 +226,7 @@ pub(super) fn is_due_and_started(key: Key) -> bool {
 /// Fetches a block for its reader, who could not [`take`] it, and with it a run.
 pub(super) fn fetch(file: &dyn Stored, block: Rect) -> Result<Packed, InputError> {
     let mut run = run_around(file, block)?.into_iter();
-    let own = run.next().expect("a run begins with its block").1;
+    let own = run.next().expect("a run begins with its block").chunks;
     if run.len() == 0 {
         return fetch_chunks(own);
     }
@@ -309,7 +309,7 @@ fn begin_next() -> Option<()> {
     let signs = if hint < FIRST_ORDINARY_HINT { Pulse::metered(meter) } else { Pulse::of_work_ahead(meter) };
     // Its reader may have begun on it since the hint. If it cannot be located, that reader will see why.
     let run = file.is_missing(block).then(|| signs.during(|| run_around(&*file, block)).ok()).flatten();
-    let run = run.filter(|run| bytes_of(&run[0].1) > 0);
+    let run = run.filter(|run| bytes_of(&run[0].chunks) > 0);
     let mut queue = self::queue();
     let is_still_ours =
         matches!(queue.blocks.get(&key), Some(Entry { id, phase: Phase::Locating, .. }) if *id == entry.id);
@@ -325,7 +325,7 @@ fn begin_next() -> Option<()> {
 }
 
 fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError> {
-    let first = (block, file.locate(block)?);
+    let first = Located { block, chunks: file.locate(block)?, bridge: Vec::new() };
     if file.is_near() {
         return Ok(vec![first]);
     }
@@ -351,7 +351,8 @@ fn start(
     signs: Pulse,
 ) -> Option<Started> {
     let (budget, mut claimed, mut blocks, mut replaced) = (Budget::now(), Vec::new(), Vec::new(), Vec::new());
-    for (block, chunks) in run {
+    let mut bridges = Vec::new();
+    for Located { block, chunks, bridge } in run {
         let (key, bytes) = (file.key(block), bytes_of(&chunks) + CHUNK_OVERHEAD_BYTES * chunks.len() as u64);
         let has_room = match queue.blocks.get(&key).map(|entry| &entry.phase) {
             Some(Phase::Locating) => true,
@@ -365,6 +366,7 @@ fn start(
             replaced.push(entry.phase);
             claimed.push((key, entry.id));
             blocks.push(chunks);
+            bridges.extend(bridge);
             queue.insert(key, Entry { bytes, phase: Phase::Starting(signs.clone()), ..entry });
         }
     }
@@ -372,11 +374,13 @@ fn start(
     cache::make_room();
 
     let (claimed, has_own) = (Arc::<[(Key, u64)]>::from(claimed), own.is_some());
+    blocks.push(bridges);
     blocks.extend(own);
     let entries = claimed.clone();
     let on_arrival = move |block: usize, spare: u64| entries.get(block).into_iter().for_each(|&it| shrink(it, spare));
     let mut started = signs.during(|| chunks::start(blocks, on_arrival));
     let own = started.pop_if(|_| has_own);
+    started.truncate(claimed.len());
 
     let (mut queue, mut unwanted) = (self::queue(), Vec::new());
     for ((key, id), started) in claimed.iter().zip(started) {
@@ -535,7 +539,7 @@ mod tests {
         }
 
         fn stored_beside(&self, Rect { left, .. }: Rect, is_forward: bool) -> Option<Rect> {
-            left.checked_add_signed(if is_forward { 1 } else { -1 }).filter(|&left| left < 8).map(block)
+            left.checked_add_signed(if is_forward { 1 } else { -1 }).filter(|&left| left < 11).map(block)
         }
 
         fn is_missing(&self, _: Rect) -> bool {
@@ -546,18 +550,19 @@ mod tests {
     #[test]
     fn a_block_brings_the_neighbours_that_tiles_still_mean_to_read() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, Vec::from_iter((0..8 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
+        std::fs::write(&file, Vec::from_iter((0..11 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
         let row = Row(Place::Path(file.path().into()).open().unwrap().unwrap().into());
         let first_byte = |packed: Packed| packed[0].as_ref().unwrap()[0];
         let taken = |left| take(row.key(block(left))).map(first_byte);
         let intent = |left| Some(Intent::new(|| foresee(row.key(block(left)).0, block(left))));
-        let mut intents = [0, 1, 2, 3, 4, 5, 7].map(intent);
+        let mut intents = [0, 1, 2, 3, 4, 5, 7, 10].map(intent);
 
         assert_eq!([taken(0), taken(2)], [None, None]);
         assert_eq!(fetch(&row, block(2)).map(first_byte), Ok(2));
         intents[4] = None;
-        // 0 had been read, the tile of 4 has gone, and nobody wants 6, which ends the run.
-        assert_eq!([0, 1, 3, 4, 5, 6, 7].map(taken), [None, Some(1), Some(3), None, Some(5), None, None]);
+        // 0 had been read, and the tile of 4 has gone. The run steps over 6, but 8 and 9 together end it.
+        let expected = [None, Some(1), Some(3), None, Some(5), None, Some(7), None, None, None];
+        assert_eq!([0, 1, 3, 4, 5, 6, 7, 8, 9, 10].map(taken), expected);
     }
 
     #[test]

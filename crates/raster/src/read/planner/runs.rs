@@ -16,8 +16,17 @@ const STEPS_MAX: usize = 4096;
 /// A block that is no larger is fetched even for a tile that may go to another node, since its request costs far more.
 const CHEAP_BYTES: u64 = 64 << 10;
 
+/// A run takes one block that nobody wants along, if that is no larger than this. Later rounds wake every other tile, and a
+/// request costs as much as tens of megabytes.
+const BRIDGE_BYTES_MAX: u64 = 1 << 20;
+
 /// A block, and where it lies.
-pub(super) type Located = (Rect, Vec<Chunk>);
+pub(super) struct Located {
+    pub block: Rect,
+    pub chunks: Vec<Chunk>,
+    /// What lies between it and the rest of its run. That is fetched only to keep the request in one piece.
+    pub bridge: Vec<Chunk>,
+}
 
 /// The run around a block, which comes first. The others follow in the order in which they are worth having, and take no more
 /// than `room`. `distance` gives the pixels that will be read before a block, if it is wanted at all. None is taken that
@@ -30,13 +39,13 @@ pub(super) fn around(
     distance: impl Fn(Rect) -> Option<u64>,
 ) -> Vec<Located> {
     // A block whose bands lie apart extends a request for each band.
-    let requests = requests_for(&first.1) as u64;
-    let (start, mut bytes, mut pixels) = (first.0, bytes_of(&first.1), first.0.area() as u64);
+    let requests = requests_for(&first.chunks) as u64;
+    let (start, mut bytes, mut pixels) = (first.block, bytes_of(&first.chunks), first.block.area() as u64);
     let held_max = bytes.saturating_add(room);
     let mut run = vec![first];
     for is_forward in [true, false].into_iter().filter(|_| requests > 0) {
         let beside = |&block: &Rect| file.stored_beside(block, is_forward);
-        let (mut skipped, mut gap_bytes) = (0, 0);
+        let (mut skipped, mut gap_bytes, mut bridge) = (0, 0, Vec::new());
         for block in std::iter::successors(beside(&start), beside).take(STEPS_MAX) {
             // Its own reader will see why.
             let Ok(chunks) = file.locate(block) else { break };
@@ -53,13 +62,16 @@ pub(super) fn around(
                 if bytes > requests * REQUEST_BYTES_MAX || bytes.saturating_add(overhead) > held_max {
                     return run;
                 }
-                run.push((block, chunks));
+                run.push(Located { block, chunks, bridge: std::mem::take(&mut bridge) });
                 (skipped, gap_bytes) = (0, 0);
             } else {
                 (skipped, gap_bytes) = (skipped + 1, gap_bytes + own_bytes);
-                if skipped > SKIPPED_MAX || gap_bytes > requests * GAP_BYTES_MAX {
+                if skipped <= SKIPPED_MAX && gap_bytes <= requests * GAP_BYTES_MAX {
+                    continue;
+                } else if skipped > 1 || gap_bytes > BRIDGE_BYTES_MAX {
                     break;
                 }
+                bridge = chunks;
             }
         }
     }

@@ -65,6 +65,12 @@ impl Lookahead {
         drop((replaced, passed));
     }
 
+    /// Forgets a tile, and drops what has been fetched for it alone.
+    pub fn withdraw(&self, tile: TileId, round: Round) {
+        let withdrawn = self.0.lock().unwrap().remove((round, tile));
+        drop(withdrawn);
+    }
+
     /// Makes the tiles after this one due. Gives its intent, which must last until it has run.
     pub fn begin(&self, program: &dyn Program, tile: TileId, round: Round) -> Option<Intent> {
         let mut line = self.0.lock().unwrap();
@@ -76,7 +82,10 @@ impl Lookahead {
         let mut due = Vec::new();
         if let Some(&place) = line.places.get(&(round, tile)) {
             line.beginnings.push_back(Instant::now());
-            let end = place + 1 + line.lead();
+            // Tiles that were withdrawn have left their places empty.
+            let lead = line.lead() as usize;
+            let end = line.tiles.range(place..).nth(lead + 1).map_or(line.next_place, |(&end, _)| end);
+            let end = end.max(place + 1 + lead as u64);
             line.due_before = line.due_before.max(end);
             due = line.make_due(place..end);
         }

@@ -135,6 +135,10 @@ impl seamline_model::Wrapper for Sourced {
         }
     }
 
+    fn withdraw(&self, tile: TileId, round: Round) {
+        self.lookahead.withdraw(tile, round);
+    }
+
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let _intent = self.lookahead.begin(&*self.program, turn.tile, turn.round);
         let visit = Visit::begin(self.reading_bytes);

@@ -227,6 +227,9 @@ pub trait Program: Send + Sync {
     /// announced in the order of their turns. It does not block, and changes no result.
     fn expect(&self, _tile: TileId, _round: Round) {}
 
+    /// Says that a tile which was [expected](Program::expect) has gone to another node. It changes no result.
+    fn withdraw(&self, _tile: TileId, _round: Round) {}
+
     /// Says how much the node spares for [decoded input](Needs::cache_bytes), over all its jobs. It changes no result.
     fn allow_cache(&self, _bytes: u64) {}
 

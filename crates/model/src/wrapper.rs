@@ -40,6 +40,11 @@ pub trait Wrapper: Send + Sync {
         self.inner().expect(tile, round);
     }
 
+    /// See [`Program::withdraw`].
+    fn withdraw(&self, tile: TileId, round: Round) {
+        self.inner().withdraw(tile, round);
+    }
+
     /// See [`Program::allow_cache`].
     fn allow_cache(&self, bytes: u64) {
         self.inner().allow_cache(bytes);
@@ -100,6 +105,10 @@ impl<W: Wrapper> Program for Wrapped<W> {
 
     fn expect(&self, tile: TileId, round: Round) {
         self.0.expect(tile, round);
+    }
+
+    fn withdraw(&self, tile: TileId, round: Round) {
+        self.0.withdraw(tile, round);
     }
 
     fn allow_cache(&self, bytes: u64) {

@@ -89,6 +89,7 @@ mod worker;
 
 pub use api::*;
 pub use codec::{DISK_VERSION, WIRE_VERSION};
+pub use compute::hints::{Hint, Hints};
 #[cfg(feature = "planted-bugs")]
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Task, panic_message};

@@ -129,6 +129,10 @@ impl Program for Members {
         self.program.expect(self.members.tile(tile), round);
     }
 
+    fn withdraw(&self, tile: TileId, round: Round) {
+        self.program.withdraw(self.members.tile(tile), round);
+    }
+
     fn allow_cache(&self, bytes: u64) {
         self.program.allow_cache(bytes);
     }

@@ -6,8 +6,8 @@ use std::sync::mpsc;
 use bytes::Bytes;
 use seamline_io::access::{Fence, Landmarks};
 use seamline_job::{Block, Likeness, Piece};
-use seamline_model::{InputError, Needs, OwnedTurn, Rect, Round, Step, TileId};
-use seamline_protocol::Claim;
+use seamline_model::{InputError, Needs, OwnedTurn, Rect, Step};
+use seamline_protocol::{Claim, Hint};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -64,7 +64,7 @@ pub(super) enum Request {
     Open,
     Advance {
         turn: OwnedTurn,
-        upcoming: Vec<(TileId, Round)>,
+        hints: Vec<Hint>,
         cache_bytes: u64,
     },
     AdvanceSome(Vec<OwnedTurn>),

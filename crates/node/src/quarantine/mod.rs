@@ -25,15 +25,15 @@ mod serve;
 mod subject;
 
 use std::panic::resume_unwind;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
 use seamline_job::{Authors, Conditionals, Confidence, Measure, Spec};
 use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
 use seamline_products::Order;
-use seamline_protocol::Claim;
+use seamline_protocol::{Claim, Hint, Hints};
 
 pub use child::allow_quarantine;
 use child::children_memory_bytes;
@@ -70,8 +70,8 @@ impl Subject {
         let program = Spec::load(&self.spec, &*self.blobs)?.program_without_data(*likeness)?;
         self.workspace_bytes.store(needs.workspace_bytes, Ordering::Relaxed);
         self.programs.fetch_add(1, Ordering::Relaxed);
-        let (upcoming, cache_bytes) = Default::default();
-        Ok(Arc::new(Wrapped(Isolated { program, needs, subject: self.clone(), upcoming, cache_bytes })))
+        let (hints, cache_bytes) = Default::default();
+        Ok(Arc::new(Wrapped(Isolated { program, needs, subject: self.clone(), hints, cache_bytes })))
     }
 
     /// Opens a request's model, and makes a submission of it. The subject needs no spec for this.
@@ -188,8 +188,8 @@ struct Isolated {
     program: Arc<dyn Program>,
     needs: Needs,
     subject: Arc<Subject>,
-    /// Hints, which go to the child with the next turn.
-    upcoming: Mutex<Vec<(TileId, Round)>>,
+    /// They go to the child with the next turn.
+    hints: Hints,
     cache_bytes: AtomicU64,
 }
 
@@ -211,10 +211,10 @@ impl seamline_model::Wrapper for Isolated {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let upcoming = std::mem::take(&mut *self.upcoming.lock().unwrap());
+        let hints = self.hints.take();
         let cache_bytes = self.cache_bytes.load(Ordering::Relaxed);
         let began = Instant::now();
-        match self.subject.call(|| Request::Advance { turn: turn.into(), upcoming: upcoming.clone(), cache_bytes }) {
+        match self.subject.call(|| Request::Advance { turn: turn.into(), hints: hints.clone(), cache_bytes }) {
             Ok(Answer::Advanced(step, consumption, times)) => {
                 times.note(began.elapsed());
                 self.subject.note_consumption(consumption);
@@ -234,7 +234,11 @@ impl seamline_model::Wrapper for Isolated {
     }
 
     fn expect(&self, tile: TileId, round: Round) {
-        self.upcoming.lock().unwrap().push((tile, round));
+        self.hints.add([Hint::Expect(tile, round)]);
+    }
+
+    fn withdraw(&self, tile: TileId, round: Round) {
+        self.hints.add([Hint::Withdraw(tile, round)]);
     }
 
     fn allow_cache(&self, bytes: u64) {

@@ -15,7 +15,7 @@ use seamline_io::{access, memory};
 use seamline_job::{Blobs, Conditionals, Confidence, Painter, PieceWriter, Spec};
 use seamline_model::{InputError, Program};
 use seamline_protocol::panic_message;
-use seamline_protocol::{Consumption, StoreRequests};
+use seamline_protocol::{Consumption, Hints, StoreRequests};
 
 use super::messages::{Answer, Json, News, PieceStep, Request, ToChild, ToNode, inbox, outbox, write};
 use crate::api::Error;
@@ -85,6 +85,9 @@ pub(crate) fn serve(limit_memory: fn(u64), write_output: storage::Write) -> io::
                 let is_task = matches!(request, Request::Advance { .. } | Request::AdvanceSome(_));
                 let pool = if is_task { &solvers } else { &readers };
                 let (input, calls) = (subjects[&subject].clone(), calls.clone());
+                if let Request::Advance { hints, .. } = &request {
+                    input.hints.add(hints.iter().copied());
+                }
                 pool.spawn(move || {
                     input.parent.tell(number, calls.serve(number, &input.meter, || input.answer(number, request)))
                 });
@@ -103,6 +106,7 @@ struct Input {
     parent: Arc<Parent>,
     may_cache: bool,
     meter: Arc<Meter>,
+    hints: Hints,
     piece: Mutex<Option<PieceWriter>>,
     program: Mutex<Option<Arc<dyn Program>>>,
     conditionals: Mutex<Option<Arc<Conditionals>>>,
@@ -116,6 +120,7 @@ impl Input {
             parent: parent.clone(),
             may_cache,
             meter,
+            hints: Hints::default(),
             piece: Mutex::default(),
             program,
             conditionals,
@@ -134,12 +139,10 @@ impl Input {
                 let (program, likeness) = self.spec()?.program_and_likeness(self.parent.clone())?;
                 Answer::Opened(likeness.into(), place.insert(program).needs())
             }
-            Request::Advance { turn, upcoming, cache_bytes } => {
+            Request::Advance { turn, cache_bytes, .. } => {
                 let program = self.program()?;
                 program.allow_cache(if self.may_cache { cache_bytes } else { 0 });
-                for (tile, round) in upcoming {
-                    program.expect(tile, round);
-                }
+                self.hints.give_to(&*program);
                 let (step, times) = TurnTimes::of(|| program.advance(turn.as_turn()));
                 let step = step?;
                 let take = |count: &AtomicU64| count.swap(0, Ordering::Relaxed);

@@ -63,6 +63,10 @@ impl Program for Ordered {
         self.program.expect(self.order.tile(position), round);
     }
 
+    fn withdraw(&self, TileId(position): TileId, round: Round) {
+        self.program.withdraw(self.order.tile(position), round);
+    }
+
     fn allow_cache(&self, bytes: u64) {
         self.program.allow_cache(bytes);
     }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use bytes::Bytes;
 use seamline_model::{Effort, InputError, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
 
+use super::hints::Hints;
 use super::loan::{Due, Loan, Repayment, Survey, survey};
 use super::shard::{self, Activity, Index, Layout, LogState, Restored, Tile};
 use crate::api::Bug;
@@ -20,6 +21,8 @@ pub struct Task {
     pub(crate) program: Arc<dyn Program>,
     pub(crate) work: Work,
     pub(crate) cache_bytes: u64,
+    /// All tasks of a job share them.
+    pub(crate) hints: Arc<Hints>,
 }
 
 /// The result of a [`Task`].
@@ -88,7 +91,7 @@ impl Task {
             failed_turn: OnceLock::new(),
         });
         let shard = self.work.shard();
-        let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program))).unwrap_or_else(|panic| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.work.run(&program, &self.hints))).unwrap_or_else(|panic| {
             let tile = program.0.tile().map(|position| program.needs().order.tile(position.0));
             let culprit = tile.map_or(format!("shard {shard}"), |tile| format!("tile {}", tile.0));
             Err(InputError::Invalid(format!(
@@ -159,8 +162,7 @@ impl seamline_model::Wrapper for Watched<'_> {
 
 /// See [`Work::Advance`]. `first` is the shard's first tile.
 fn advance(program: &dyn Program, first: u32, loan: Loan, mut awake_max: usize) -> Result<Repayment, InputError> {
-    let Loan { of, round, directive, tiles, upcoming } = loan;
-    upcoming.into_iter().for_each(|(tile, round)| program.expect(tile, round));
+    let Loan { of, round, directive, tiles, .. } = loan;
     let (dues, turns): (Vec<Due>, Vec<Turn>) =
         tiles.iter().map(|(due, tile)| (*due, tile.turn(TileId(first + due.index), round, &directive))).unzip();
     let mut steps = Vec::new();
@@ -186,7 +188,7 @@ impl Work {
         }
     }
 
-    fn run(self, program: &dyn Program) -> Result<Outcome, InputError> {
+    fn run(self, program: &dyn Program, hints: &Hints) -> Result<Outcome, InputError> {
         match self {
             Work::Retry(_, turn) => program.advance(turn.as_turn()).map(|_| Outcome::Retried),
             Work::Restore { plan, shard, log, directives, bug } => {
@@ -197,7 +199,10 @@ impl Work {
             Work::Reload { layout, log, log_state, kept } => {
                 shard::reload(program, &layout, &log, &log_state, kept).map(Outcome::Reloaded)
             }
-            Work::Advance { first, loan, awake_max } => advance(program, first, loan, awake_max).map(Outcome::Advanced),
+            Work::Advance { first, loan, awake_max } => {
+                hints.give_to(program);
+                advance(program, first, loan, awake_max).map(Outcome::Advanced)
+            }
             Work::Survey { layout, tiles, asked, round, directive } => {
                 Ok(Outcome::Surveyed(survey(program, layout.first, &tiles, asked, (round, &directive))))
             }

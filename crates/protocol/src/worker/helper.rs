@@ -65,6 +65,10 @@ impl Helper {
         self.loans.iter().map(|it| &it.header).chain(self.lenders.iter().map(|it| &it.header))
     }
 
+    pub fn has_loan_from(&self, lender: &Address) -> bool {
+        self.loans.iter().any(|borrowed| borrowed.lender == *lender)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.loans.iter().map(|it| it.loan.bytes()).sum()
     }
@@ -179,6 +183,7 @@ impl Worker {
         match loan.filter(|loan| loan.of.run == run && loan.of.shard < plan.shards && has_tiles(loan)) {
             Some(loan) => {
                 (lender.busy_max, lender.since) = (Duration::MAX, cx.now);
+                self.promises.note(cx, &from, &loan, plan.tiles(loan.of.shard).start);
                 if helper.loans.is_empty() {
                     helper.last_served = cx.now;
                 }

@@ -66,12 +66,13 @@ impl Worker {
 
     pub fn repay(&mut self, cx: &mut Context, world: &World, helper: &Address, paid: Repayment, took: Duration) {
         let Some(run) = self.run(paid.of.run) else { return };
-        let (shard, has_results) = (paid.of.shard, !paid.steps.is_empty());
+        let (shard, results) = (paid.of.shard, paid.steps.len());
         run.with(shard, |runner| runner.repay(cx, world, paid, Some(helper), took));
         let has_more = run.has_lent(shard, helper);
         if let Some(borrower) = run.borrowers.0.get_mut(helper) {
             borrower.last_contact = cx.now;
-            if has_results {
+            if results > 0 {
+                (borrower.spell.tiles, borrower.spell.repaid_at) = (borrower.spell.tiles + results, cx.now);
                 borrower.due = cx.now + borrower.patience;
             } else {
                 borrower.barred_until = cx.now + cx.config.heartbeat / 5;
@@ -177,6 +178,7 @@ impl Run {
         if busy + first.mul_f64(slowness - 1.0) > time_left {
             return None;
         }
+        self.borrowers.0.entry(helper.clone()).or_default().end_idle_spell(cx.now);
         let upcoming = self.announce(round, Some(helper), threads as usize);
         let mut loan = Loan { upcoming, ..self.with(shard, |runner| runner.lend(cx, tiles, most, Some(helper)))?? };
         for (due, _) in &mut loan.tiles {

@@ -7,6 +7,7 @@
 //! | `schedule`, `turns` | Which shard gets a thread, and how memory is divided |
 //! | `evicting`, `spilling` | When memory is short: dropping the tiles that the store has, and moving the rest to the disk |
 //! | `lending`, `helper`, `territory`, `takers` | Running tiles on whichever node is free, in compact batches |
+//! | `line` | Keeping the tiles that a program expects the same as those that it will get |
 //! | `speed`, `timesheet` | What work takes here, and the times by which the leader moves shards |
 //! | `sums`, `progress`, `tally`, `idleness` | What the leader, the live page, the log and the metrics are told |
 
@@ -14,6 +15,7 @@ mod evicting;
 mod helper;
 mod idleness;
 mod lending;
+mod line;
 mod progress;
 mod run;
 mod runner;
@@ -44,6 +46,7 @@ pub use tiles::SPILL_PREFIX;
 use turns::Turns;
 
 use crate::api::{Address, JobId};
+use crate::compute::hints::Hints;
 use crate::compute::task::{Finished, Outcome};
 use crate::job::entry::{Border, Draft, Entry};
 use crate::job::ledger::{Header, Ledger};
@@ -86,6 +89,8 @@ pub struct Worker {
     runs: BTreeMap<JobId, Run>,
     tasks: BTreeMap<u64, RunningTask>,
     helper: Helper,
+    promises: line::Promises,
+    hints: BTreeMap<JobId, Arc<Hints>>,
     turns: Turns,
     tallies: Tallies,
     /// What the last budget has for decoded input, for tiles, and of threads.
@@ -234,6 +239,7 @@ impl Worker {
                 if let Some(run) = self.runs.get(&of.run.job) {
                     self.turns.charge(run.contender(cx.config.profile.threads), took);
                 }
+                self.promises.renew(cx, of.run.job, &lender);
                 return self.helper.repay(cx, &lender, paid, took);
             }
             (Owner::Lender(..), Err(error)) => return programs.fail(cx, of.run.job, error, failed_turn),
@@ -258,6 +264,7 @@ impl Worker {
 
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
         self.helper.tick(cx);
+        self.forget_hints_of_ended_jobs(world);
         self.tallies.log_ended(cx, world);
         self.turns.keep(|job| self.runs.contains_key(job));
         self.spill_error.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);

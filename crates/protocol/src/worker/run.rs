@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::Round;
+use seamline_model::{Round, TileId};
 
 use super::runner::{NextStep, Queue, Residence, Runner};
 use super::seams::Crossing;
@@ -72,6 +72,9 @@ pub struct Run {
     pub chores: BTreeSet<(Round, NextStep, Shard)>,
     /// The shards that came while it had others to work on, and whose turn is after theirs.
     pub later: BTreeSet<Shard>,
+    /// The shards that stand in [line](super::line), and the tiles that the next task is to withdraw.
+    pub line: Vec<(Round, Shard)>,
+    pub withdrawn: Vec<(TileId, Round)>,
     /// See [`Program::likely_end`](seamline_model::Program::likely_end).
     pub likely_end: Option<Round>,
     pub territories: Territories,
@@ -132,6 +135,8 @@ impl Run {
             quiet: BTreeSet::new(),
             chores: BTreeSet::new(),
             later: BTreeSet::new(),
+            line: Vec::new(),
+            withdrawn: Vec::new(),
             likely_end: None,
             territories: Territories::default(),
             borrowers: Borrowers::default(),
@@ -211,6 +216,10 @@ impl Run {
 
     pub fn runners(&self) -> impl Iterator<Item = (Shard, &Runner)> {
         self.runners.iter().map(|(&shard, (runner, _))| (shard, runner))
+    }
+
+    pub fn runners_among(&self, shards: Range<Shard>) -> impl Iterator<Item = &Runner> {
+        self.runners.range(shards).map(|(_, (runner, _))| runner)
     }
 
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {
@@ -326,6 +335,7 @@ impl Run {
 
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         self.last_load = None;
+        self.withdraw(shard, 0..u32::MAX);
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.discard(cx);
             self.unindex(shard, &account);
@@ -375,7 +385,10 @@ impl Run {
         load.is_loading = self.loading > 0;
         let (round, speed) = (load.frontier, self.speed(load.frontier));
         let mut shards: Vec<Shard> = self.queued.range((round, 0)..=(round, Shard::MAX)).map(|it| it.1).collect();
-        shards.sort_by_key(|shard| self.later.contains(shard));
+        let line: BTreeMap<_, _> = self.line.iter().copied().zip(0..).collect();
+        shards.sort_by_cached_key(|&shard| {
+            (*line.get(&(round, shard)).unwrap_or(&u32::MAX), self.later.contains(&shard))
+        });
         let mut last_begun = None;
         for (shard, runner) in shards.into_iter().filter_map(|shard| Some((shard, self.runner(shard)?))) {
             let Some(queue) = runner.queue() else { continue };

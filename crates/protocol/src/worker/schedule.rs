@@ -294,7 +294,8 @@ impl Worker {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
         self.tasks.insert(id, RunningTask { of, owner, started: cx.now, expected, is_replay });
-        cx.outputs.push_back(Output::Run(Task { id, program, work, cache_bytes: self.cache_bytes }));
+        let hints = self.hints_for(cx, of.run.job, &work);
+        cx.outputs.push_back(Output::Run(Task { id, program, work, cache_bytes: self.cache_bytes, hints }));
     }
 }
 

@@ -56,6 +56,25 @@ pub struct Borrower {
     pub barred_until: Duration,
     /// Its last request was refused.
     pub awaits_offer: bool,
+    pub spell: Spell,
+}
+
+/// A time in which a helper has had one loan after the other. After it the helper forgets the tiles that it was to expect.
+#[derive(Clone, Copy, Default)]
+pub struct Spell {
+    pub number: u64,
+    /// How many it has run, and when it last repaid any.
+    pub tiles: usize,
+    pub repaid_at: Duration,
+}
+
+impl Borrower {
+    /// Begins a new spell, if the helper has had nothing for a while.
+    pub fn end_idle_spell(&mut self, now: Duration) {
+        if self.shards.is_empty() && now > self.spell.repaid_at + AWAY_AFTER {
+            self.spell = Spell { number: self.spell.number + 1, tiles: 0, repaid_at: now };
+        }
+    }
 }
 
 #[derive(Default)]

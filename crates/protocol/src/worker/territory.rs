@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
+use super::line::OWN_NAME;
 use super::run::Run;
-use super::runner::{Queue, Queued};
+use super::runner::{Queue, Queued, Runner};
 use super::takers::Taker;
 use crate::codec::hash64;
 use crate::compute::loan::{Cost, within};
@@ -27,6 +28,8 @@ const PLANNED_TILES: usize = 4096;
 const PLANNED_SHARDS: usize = 512;
 /// It is told of no more than so many of those at a time, since that holds up a task.
 const PLANNED_AT_ONCE: usize = 512;
+/// Most helpers are soon handed shards of their own. So one is told of so many tiles, and so many for each that it has run.
+const PLANNED_FOR_A_HELPER: [usize; 2] = [64, 8];
 
 /// A new range begins with the input around it, which has to be fetched and decoded once more. That pays for work of this
 /// cost in round 1, where it cuts through tiles that all read, and of that cost later.
@@ -58,12 +61,19 @@ impl Run {
 
     /// What is left in a taker's own ranges, in order.
     pub fn territory<'a>(&'a self, round: Round, taker: Taker<'a>) -> impl Iterator<Item = Stretch<'a>> {
-        let part = move |is_later: bool| {
+        let among = move |tiles: Range<u32>| {
             let ranges = self.territories.ranges().filter(move |(_, holder)| *holder == taker);
-            let stretches = ranges.flat_map(move |(tiles, _)| self.stretches(round, tiles, taker));
+            let ranges = ranges.map(move |(range, _)| range.start.max(tiles.start)..range.end.min(tiles.end));
+            ranges.filter(|range| !range.is_empty()).flat_map(move |range| self.stretches(round, range, taker))
+        };
+        let is_in_line = move |stretch: &Stretch| taker.is_none() && stretch.queue.is_in_line;
+        let line = self.line.iter().filter(move |&&(of, _)| taker.is_none() && of == round);
+        let line = line.flat_map(move |&(_, shard)| among(self.header.plan.tiles(shard))).filter(is_in_line);
+        let part = move |is_later: bool| {
+            let stretches = among(0..u32::MAX).filter(move |stretch| !is_in_line(stretch));
             stretches.filter(move |stretch| self.later.contains(&stretch.shard) == is_later)
         };
-        part(false).chain((!self.later.is_empty()).then(|| part(true)).into_iter().flatten())
+        line.chain(part(false)).chain((!self.later.is_empty()).then(|| part(true)).into_iter().flatten())
     }
 
     /// Enlarges a taker's territory, unless the work in it costs `enough`. From a helper that is away it takes a whole range.
@@ -114,33 +124,50 @@ impl Run {
         }
         let first = if is_away { tiles.start } else { first };
         self.territories.give(first, taker);
+        for (_, shard) in taker.map(|_| self.line.clone()).unwrap_or_default() {
+            self.withdraw(shard, first..tiles.end);
+        }
         Some(())
     }
 
     /// The tiles that so many threads of a taker will soon run, and of which it has not been told yet.
     pub fn announce(&mut self, round: Round, taker: Taker, threads: usize) -> Vec<(TileId, Round)> {
-        let name = taker.map_or(0, |helper| hash64(&[helper.as_bytes()]));
+        self.shorten_line();
+        let spell = taker.and_then(|helper| self.borrowers.0.get(helper)).map(|it| it.spell).unwrap_or_default();
+        let name = taker.map_or(OWN_NAME, |helper| hash64(&[helper.as_bytes(), &spell.number.to_le_bytes()]));
         let (mut time, mut count, mut new) = (Duration::ZERO, 0, Vec::new());
         let rounds = [round, round.saturating_add(1)];
         let stretches = rounds.iter().flat_map(|&round| self.territory(round, taker).map(move |it| (round, it)));
         let tiles = stretches.flat_map(|(round, it)| it.queue.among(it.tiles).map(move |tile| (round, it.shard, tile)));
         let mut tiles = tiles.take(16 * READ_AHEAD_TILES * threads + PLANNED_TILES);
         let is_new = |tile: &Queued| tile.due.reads && tile.announced_to != Some(name);
-        let mut soon = BTreeSet::new();
+        let (mut soon, mut last) = (BTreeSet::new(), None);
         while count < READ_AHEAD_TILES * threads
             && (count <= 2 * threads || time <= READ_AHEAD * threads as u32)
             && let Some((round, shard, tile)) = tiles.next()
         {
+            last = Some(shard);
             time += self.speed(round).time(tile.due.cost);
             count += usize::from(tile.due.reads);
             soon.extend(tile.due.reads.then_some(shard));
             new.extend(is_new(tile).then_some((round, shard, tile.due.index)));
         }
-        let planned = if self.header.plan.outline.needs.cache_bytes > 0 { PLANNED_TILES } else { 0 };
-        let (mut shards, mut last) = (0, None);
-        let later = tiles.take(planned).take_while(|&(_, shard, _)| {
-            shards += usize::from(last.replace(shard) != Some(shard));
-            shards <= PLANNED_SHARDS
+        let plans = self.header.plan.outline.needs.cache_bytes > 0;
+        let planned = match taker {
+            _ if !plans => 0,
+            None => PLANNED_TILES,
+            Some(_) => PLANNED_TILES.min(PLANNED_FOR_A_HELPER[0] + PLANNED_FOR_A_HELPER[1] * spell.tiles),
+        };
+        let mut shards = 0;
+        let later = tiles.take(planned).take_while(|&(round, shard, _)| {
+            let before = last.replace(shard);
+            if before == Some(shard) {
+                return true;
+            }
+            shards += 1;
+            let is_in_line = || self.runner(shard).and_then(Runner::queue).is_some_and(|queue| queue.is_in_line);
+            let must_wait = taker.is_none() && round == 1 && !is_in_line() && self.has_latecomer_between(before, shard);
+            shards <= PLANNED_SHARDS && !must_wait
         });
         let later = later.filter(|(.., tile)| is_new(tile)).take(PLANNED_AT_ONCE);
         new.extend(later.map(|(round, shard, tile)| (round, shard, tile.due.index)));
@@ -149,6 +176,9 @@ impl Run {
         }
         let note = |(round, shard, index)| {
             self.queue_mut(shard)?.note_announced(index, name);
+            if plans && taker.is_none() {
+                self.join_line(round, shard);
+            }
             Some((TileId(self.header.plan.tiles(shard).start + index), round))
         };
         new.into_iter().filter_map(note).collect()

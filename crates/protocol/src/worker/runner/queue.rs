@@ -23,6 +23,8 @@ pub struct Queue {
     cost: Cost,
     /// Whether any tile has been given out, or is so near its turn that its input is being fetched.
     pub is_begun: bool,
+    /// Whether its shard has a place in the [line](crate::worker::line).
+    pub is_in_line: bool,
     /// Those being asked: by a helper, or here.
     out: BTreeMap<Index, (Queued, Option<Address>)>,
 }
@@ -31,7 +33,7 @@ impl Queue {
     pub fn new(tiles: impl IntoIterator<Item = Due>) -> Queue {
         let waiting: VecDeque<_> =
             tiles.into_iter().map(|due| Queued { due, announced_to: None, is_kept: false }).collect();
-        Queue { cost: waiting.iter().map(|it| it.due.cost).sum(), waiting, is_begun: false, out: BTreeMap::new() }
+        Queue { cost: waiting.iter().map(|it| it.due.cost).sum(), waiting, ..Queue::default() }
     }
 
     pub fn waiting(&self) -> usize {
@@ -66,6 +68,12 @@ impl Queue {
 
     pub fn note_announced(&mut self, index: Index, to: u64) {
         self.waiting.range_mut(self.places(index..index + 1)).for_each(|it| it.announced_to = Some(to));
+    }
+
+    /// Gives those of some waiting tiles that were announced to a taker, and forgets that they were.
+    pub fn withdraw(&mut self, tiles: Range<Index>, from: u64) -> Vec<Index> {
+        let withdraw = |tile: &mut Queued| tile.announced_to.take_if(|to| *to == from).map(|_| tile.due.index);
+        self.waiting.range_mut(self.places(tiles)).filter_map(withdraw).collect()
     }
 
     /// Gives out so many tiles, from one on.

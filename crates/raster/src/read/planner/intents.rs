@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use seamline_model::Rect;
 
@@ -31,9 +32,8 @@ pub struct Intent {
 pub(super) struct Intents {
     /// By the row and column of a cell, and then by their numbers.
     cells: BTreeMap<[u64; 3], Vec<Rect>>,
-    /// For each, the pixels of all before it.
-    distances: BTreeMap<u64, u64>,
-    pixels: u64,
+    /// For each, the pixels of all before it, and those with its own.
+    distances: BTreeMap<u64, Range<u64>>,
     /// The distance of the last that has become due.
     front: u64,
     /// The blocks that have been read, each with the last intent of that time. That and the earlier ones are served.
@@ -73,17 +73,22 @@ fn cells_of(rect: Rect) -> impl Iterator<Item = [u64; 2]> {
 impl Intents {
     pub fn add(&mut self, number: u64, rect: Rect) {
         cells_of(rect).for_each(|[row, column]| self.cells.entry([row, column, number]).or_default().push(rect));
-        self.distances.entry(number).or_insert(self.pixels);
-        self.pixels += rect.area() as u64;
+        let end = self.end();
+        self.distances.entry(number).or_insert(end..end).end += rect.area() as u64;
+    }
+
+    /// The distance at which the last one ends. Those that were withdrawn from behind it do not count.
+    fn end(&self) -> u64 {
+        self.distances.values().next_back().map_or(0, |last| last.end).max(self.front)
     }
 
     pub fn note_due(&mut self, number: u64) {
-        self.front = self.distances.get(&number).copied().unwrap_or(self.front);
+        self.front = self.distances.get(&number).map_or(self.front, |distance| distance.start);
     }
 
     /// The pixels of all that are not due yet.
     pub fn pixels_ahead(&self) -> u64 {
-        self.pixels - self.front
+        self.end() - self.front
     }
 
     pub fn remove(&mut self, number: u64, rect: Rect) {
@@ -119,6 +124,6 @@ impl Intents {
     /// The pixels that will be read between those that are due and this block's, if a tile is still to be served with it.
     pub fn distance_to(&self, key: Key, rect: Rect) -> Option<u64> {
         let first = self.first_in(rect, self.served.get(&key).map_or(0, |last| last + 1))?;
-        Some(self.distances.get(&first)?.saturating_sub(self.front))
+        Some(self.distances.get(&first)?.start.saturating_sub(self.front))
     }
 }

@@ -10,7 +10,7 @@ use seamline_model::{Decision, Effort, InputError, Needs, Program, Record, Round
 
 use crate::agenda::Micros;
 use crate::toy::Toy;
-use crate::watershed::{Fetches, Watershed};
+use crate::watershed::{Expected, Fetches, Watershed};
 
 /// What a program may put in a decision without saying so.
 const SMALL_DECISION_BYTES: u64 = 1_000;
@@ -150,6 +150,7 @@ pub struct Mount {
     began: AtomicU64,
     waited: AtomicU64,
     pub fetches: Mutex<Fetches>,
+    pub expected: Mutex<Expected>,
 }
 
 impl Mount {
@@ -230,6 +231,7 @@ impl seamline_model::Wrapper for Opened {
             return Err(InputError::Unreadable(format!("the chunk of tile {} is missing", turn.tile.0)));
         }
         self.source.note(turn, &step);
+        self.mount.expected.lock().expect("one thread runs a seed").run(turn.tile, turn.round);
         self.mount.waited.fetch_add(self.fetch(turn.tile, turn.round), Relaxed);
         self.mount.spent.fetch_add(self.decode(turn.tile, turn.round), Relaxed);
         self.mount.spent.fetch_add((self.source.cost)(turn.tile, turn.round), Relaxed);
@@ -253,7 +255,12 @@ impl seamline_model::Wrapper for Opened {
     fn expect(&self, tile: TileId, round: Round) {
         if let (Some((watershed, _)), mount) = (self.source.watershed.get(), &self.mount) {
             mount.fetches.lock().expect("one thread runs a seed").announce(mount.now(), watershed.chunks(tile, round));
+            mount.expected.lock().expect("one thread runs a seed").add(tile, round);
         }
+    }
+
+    fn withdraw(&self, tile: TileId, round: Round) {
+        self.mount.expected.lock().expect("one thread runs a seed").remove(tile, round);
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

@@ -207,6 +207,8 @@ pub struct Timing {
     pub work_percent: u64,
     /// The chunks that were read, in percent of those in the store, if there is one.
     pub reads_percent: Option<u64>,
+    /// The tiles that a machine was told to expect, and that others then passed.
+    pub passed_tiles: u64,
     /// How often a leader took a node for dead.
     pub burials: u64,
     /// The ways of recovering that were needed.
@@ -287,6 +289,7 @@ impl Trial {
             (host.load.computing * 100 / host.hardware.slowness_percent).saturating_sub(decoding(&host.mount))
         };
         let reads = |host: &Host| host.mount.fetches.lock().expect("one thread runs a trial").count;
+        let passed = |host: &Host| host.mount.expected.lock().expect("one thread runs a trial").passed;
         let mut loads: Vec<_> = cluster.hosts.iter().map(|host| host.load).collect();
         loads.sort_by_key(|load| load.control_packets);
         Ok(Timing {
@@ -295,6 +298,7 @@ impl Trial {
             silence,
             work_percent: cluster.hosts.iter().map(ordinary).sum::<u64>() * 100 / (work - decoding(&mount)).max(1),
             reads_percent: stored.map(|stored| cluster.hosts.iter().map(reads).sum::<u64>() * 100 / stored),
+            passed_tiles: cluster.hosts.iter().map(passed).sum(),
             burials: cluster.chronicle.burials,
             reached: cluster.chronicle.reached.clone(),
             leader: loads[loads.len() - 1],
@@ -612,7 +616,7 @@ impl fmt::Display for Timing {
         write!(f, "{time:.1} s, {:.2} times the ideal {ideal:.1} s; ", time / ideal)?;
         write!(f, "{}% of the work; longest silence {silence:.1} s; ", self.work_percent)?;
         if let Some(percent) = self.reads_percent {
-            write!(f, "{percent}% of the input read; ")?;
+            write!(f, "{percent}% of the input read; {} expected tiles passed; ", self.passed_tiles)?;
         }
         if let (reads, writes @ 1..) = self.store_requests {
             write!(f, "{reads} reads and {writes} writes in the store; ")?;

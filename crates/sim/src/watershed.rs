@@ -165,3 +165,37 @@ impl Fetches {
         time
     }
 }
+
+/// The tiles that one machine has been told to expect.
+#[derive(Default)]
+pub struct Expected {
+    places: BTreeMap<(TileId, Round), u64>,
+    in_order: BTreeMap<u64, (TileId, Round)>,
+    announcements: u64,
+    /// How many were passed by a tile that was announced far later. Their input would have filled a real node's memory.
+    pub passed: u64,
+}
+
+impl Expected {
+    const FAR: u64 = 128;
+
+    pub fn add(&mut self, tile: TileId, round: Round) {
+        self.remove(tile, round);
+        self.announcements += 1;
+        self.places.insert((tile, round), self.announcements);
+        self.in_order.insert(self.announcements, (tile, round));
+    }
+
+    /// Gives its place.
+    pub fn remove(&mut self, tile: TileId, round: Round) -> Option<u64> {
+        self.places.remove(&(tile, round)).inspect(|place| _ = self.in_order.remove(place))
+    }
+
+    pub fn run(&mut self, tile: TileId, round: Round) {
+        let Some(place) = self.remove(tile, round) else { return };
+        for (_, turn) in self.in_order.extract_if(..place.saturating_sub(Expected::FAR), |_, _| true) {
+            self.places.remove(&turn);
+            self.passed += 1;
+        }
+    }
+}

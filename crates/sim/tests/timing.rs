@@ -145,6 +145,14 @@ fn voids_a_bay_and_a_slow_store_leave_few_cores_idle() {
 }
 
 #[test]
+fn machines_of_uneven_speed_run_their_tiles_in_the_order_in_which_they_were_announced() {
+    let fleet = Trial { nodes: 8, threads: 8, uneven: true, core: Some(3), store: true, ..LONG_ROUND };
+    let trial = Trial { watershed: true, side: 49_152, tile_micros: 200_000, ..fleet };
+    let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(timing.passed_tiles <= 200, "{timing}");
+}
+
+#[test]
 fn small_jobs_end_within_three_seconds_while_workers_vanish_and_the_leader_dies() {
     let fleet = Trial { side: 20_000, tile_micros: 80_000, core: Some(3), store: true, ..LONG_ROUND };
     let trial = Trial { users: 30, vanishing: true, lost_workers: 4, kills: 1, refusals: true, ..fleet };

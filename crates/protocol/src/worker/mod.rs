@@ -7,15 +7,15 @@
 //! | `schedule`, `turns` | Which shard gets a thread, and how memory is divided |
 //! | `evicting`, `spilling` | When memory is short: dropping the tiles that the store has, and moving the rest to the disk |
 //! | `lending`, `helper`, `territory`, `takers` | Running tiles on whichever node is free, in compact batches |
-//! | `line` | Keeping the tiles that a program expects the same as those that it will get |
+//! | `expectations` | Keeping the tiles that a program expects the same as those that it will get |
 //! | `speed`, `timesheet` | What work takes here, and the times by which the leader moves shards |
 //! | `sums`, `progress`, `tally`, `idleness` | What the leader, the live page, the log and the metrics are told |
 
 mod evicting;
+mod expectations;
 mod helper;
 mod idleness;
 mod lending;
-mod line;
 mod progress;
 mod run;
 mod runner;
@@ -89,7 +89,7 @@ pub struct Worker {
     runs: BTreeMap<JobId, Run>,
     tasks: BTreeMap<u64, RunningTask>,
     helper: Helper,
-    promises: line::Promises,
+    promises: expectations::Promises,
     hints: BTreeMap<JobId, Arc<Hints>>,
     turns: Turns,
     tallies: Tallies,

@@ -72,8 +72,7 @@ pub struct Run {
     pub chores: BTreeSet<(Round, NextStep, Shard)>,
     /// The shards that came while it had others to work on, and whose turn is after theirs.
     pub later: BTreeSet<Shard>,
-    /// The shards that stand in [line](super::line), and the tiles that the next task is to withdraw.
-    pub line: Vec<(Round, Shard)>,
+    /// The tiles that the next task is to [withdraw](super::expectations).
     pub withdrawn: Vec<(TileId, Round)>,
     /// See [`Program::likely_end`](seamline_model::Program::likely_end).
     pub likely_end: Option<Round>,
@@ -135,7 +134,6 @@ impl Run {
             quiet: BTreeSet::new(),
             chores: BTreeSet::new(),
             later: BTreeSet::new(),
-            line: Vec::new(),
             withdrawn: Vec::new(),
             likely_end: None,
             territories: Territories::default(),
@@ -215,11 +213,11 @@ impl Run {
     }
 
     pub fn runners(&self) -> impl Iterator<Item = (Shard, &Runner)> {
-        self.runners.iter().map(|(&shard, (runner, _))| (shard, runner))
+        self.runners_among(0..Shard::MAX)
     }
 
-    pub fn runners_among(&self, shards: Range<Shard>) -> impl Iterator<Item = &Runner> {
-        self.runners.range(shards).map(|(_, (runner, _))| runner)
+    pub fn runners_among(&self, shards: Range<Shard>) -> impl Iterator<Item = (Shard, &Runner)> {
+        self.runners.range(shards).map(|(&shard, (runner, _))| (shard, runner))
     }
 
     pub fn runner(&self, shard: Shard) -> Option<&Runner> {
@@ -335,7 +333,7 @@ impl Run {
 
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         self.last_load = None;
-        self.withdraw(shard, 0..u32::MAX);
+        self.withdraw(self.header.plan.tiles(shard));
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.discard(cx);
             self.unindex(shard, &account);
@@ -385,10 +383,7 @@ impl Run {
         load.is_loading = self.loading > 0;
         let (round, speed) = (load.frontier, self.speed(load.frontier));
         let mut shards: Vec<Shard> = self.queued.range((round, 0)..=(round, Shard::MAX)).map(|it| it.1).collect();
-        let line: BTreeMap<_, _> = self.line.iter().copied().zip(0..).collect();
-        shards.sort_by_cached_key(|&shard| {
-            (*line.get(&(round, shard)).unwrap_or(&u32::MAX), self.later.contains(&shard))
-        });
+        shards.sort_by_key(|shard| self.later.contains(shard));
         let mut last_begun = None;
         for (shard, runner) in shards.into_iter().filter_map(|shard| Some((shard, self.runner(shard)?))) {
             let Some(queue) = runner.queue() else { continue };

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
-use super::line::OWN_NAME;
+use super::expectations::OWN_NAME;
 use super::run::Run;
-use super::runner::{Queue, Queued, Runner};
+use super::runner::{Queue, Queued};
 use super::takers::Taker;
 use crate::codec::hash64;
 use crate::compute::loan::{Cost, within};
@@ -61,19 +61,12 @@ impl Run {
 
     /// What is left in a taker's own ranges, in order.
     pub fn territory<'a>(&'a self, round: Round, taker: Taker<'a>) -> impl Iterator<Item = Stretch<'a>> {
-        let among = move |tiles: Range<u32>| {
-            let ranges = self.territories.ranges().filter(move |(_, holder)| *holder == taker);
-            let ranges = ranges.map(move |(range, _)| range.start.max(tiles.start)..range.end.min(tiles.end));
-            ranges.filter(|range| !range.is_empty()).flat_map(move |range| self.stretches(round, range, taker))
-        };
-        let is_in_line = move |stretch: &Stretch| taker.is_none() && stretch.queue.is_in_line;
-        let line = self.line.iter().filter(move |&&(of, _)| taker.is_none() && of == round);
-        let line = line.flat_map(move |&(_, shard)| among(self.header.plan.tiles(shard))).filter(is_in_line);
         let part = move |is_later: bool| {
-            let stretches = among(0..u32::MAX).filter(move |stretch| !is_in_line(stretch));
+            let ranges = self.territories.ranges().filter(move |(_, holder)| *holder == taker);
+            let stretches = ranges.flat_map(move |(tiles, _)| self.stretches(round, tiles, taker));
             stretches.filter(move |stretch| self.later.contains(&stretch.shard) == is_later)
         };
-        line.chain(part(false)).chain((!self.later.is_empty()).then(|| part(true)).into_iter().flatten())
+        part(false).chain((!self.later.is_empty()).then(|| part(true)).into_iter().flatten())
     }
 
     /// Enlarges a taker's territory, unless the work in it costs `enough`. From a helper that is away it takes a whole range.
@@ -124,15 +117,14 @@ impl Run {
         }
         let first = if is_away { tiles.start } else { first };
         self.territories.give(first, taker);
-        for (_, shard) in taker.map(|_| self.line.clone()).unwrap_or_default() {
-            self.withdraw(shard, first..tiles.end);
+        if taker.is_some() {
+            self.withdraw(first..tiles.end);
         }
         Some(())
     }
 
     /// The tiles that so many threads of a taker will soon run, and of which it has not been told yet.
     pub fn announce(&mut self, round: Round, taker: Taker, threads: usize) -> Vec<(TileId, Round)> {
-        self.shorten_line();
         let spell = taker.and_then(|helper| self.borrowers.0.get(helper)).map(|it| it.spell).unwrap_or_default();
         let name = taker.map_or(OWN_NAME, |helper| hash64(&[helper.as_bytes(), &spell.number.to_le_bytes()]));
         let (mut time, mut count, mut new) = (Duration::ZERO, 0, Vec::new());
@@ -152,9 +144,8 @@ impl Run {
             soon.extend(tile.due.reads.then_some(shard));
             new.extend(is_new(tile).then_some((round, shard, tile.due.index)));
         }
-        let plans = self.header.plan.outline.needs.cache_bytes > 0;
         let planned = match taker {
-            _ if !plans => 0,
+            _ if self.header.plan.outline.needs.cache_bytes == 0 => 0,
             None => PLANNED_TILES,
             Some(_) => PLANNED_TILES.min(PLANNED_FOR_A_HELPER[0] + PLANNED_FOR_A_HELPER[1] * spell.tiles),
         };
@@ -165,8 +156,7 @@ impl Run {
                 return true;
             }
             shards += 1;
-            let is_in_line = || self.runner(shard).and_then(Runner::queue).is_some_and(|queue| queue.is_in_line);
-            let must_wait = taker.is_none() && round == 1 && !is_in_line() && self.has_latecomer_between(before, shard);
+            let must_wait = taker.is_none() && round == 1 && self.has_latecomer_between(before, shard);
             shards <= PLANNED_SHARDS && !must_wait
         });
         let later = later.filter(|(.., tile)| is_new(tile)).take(PLANNED_AT_ONCE);
@@ -176,9 +166,6 @@ impl Run {
         }
         let note = |(round, shard, index)| {
             self.queue_mut(shard)?.note_announced(index, name);
-            if plans && taker.is_none() {
-                self.join_line(round, shard);
-            }
             Some((TileId(self.header.plan.tiles(shard).start + index), round))
         };
         new.into_iter().filter_map(note).collect()

@@ -23,8 +23,6 @@ pub struct Queue {
     cost: Cost,
     /// Whether any tile has been given out, or is so near its turn that its input is being fetched.
     pub is_begun: bool,
-    /// Whether its shard has a place in the [line](crate::worker::line).
-    pub is_in_line: bool,
     /// Those being asked: by a helper, or here.
     out: BTreeMap<Index, (Queued, Option<Address>)>,
 }

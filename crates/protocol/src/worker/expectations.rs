@@ -1,9 +1,8 @@
-//! Keeps the tiles that a program expects the same as those that it will get, and in the same order.
+//! Keeps the tiles that a program expects the same as those that it will get.
 //!
 //! A program fetches the input of the tiles that are [announced](super::territory), and has room for only so much. If tiles
 //! came in another order or not at all, their input would fill that room, and each tile that did come would wait for its own.
-//! So the shards whose tiles were announced stand in a *line*, which no other shard passes. And tiles that go to another node
-//! are *withdrawn*. See journal/what-a-nodes-threads-wait-for.md.
+//! So tiles that go to another node are *withdrawn*. See journal/what-a-nodes-threads-wait-for.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -91,39 +90,26 @@ impl Worker {
 }
 
 impl Run {
-    /// Takes back what the node's own threads were told of some tiles of a shard.
-    pub fn withdraw(&mut self, shard: Shard, tiles: Range<u32>) -> Option<()> {
-        let (own, round) = (self.header.plan.tiles(shard), self.runner(shard)?.next);
-        let place = |tile: u32| tile.clamp(own.start, own.end) - own.start;
-        let indices = self.queue_mut(shard)?.withdraw(place(tiles.start)..place(tiles.end), OWN_NAME);
-        self.withdrawn.extend(indices.into_iter().map(|index| (TileId(own.start + index), round)));
-        Some(())
-    }
-
-    /// Drops the shards that have no announced tile left.
-    pub fn shorten_line(&mut self) {
-        let mut line = std::mem::take(&mut self.line);
-        line.retain(|&(round, shard)| {
-            let is_queued = self.queued.contains(&(round, shard));
-            let Some(queue) = self.queue_mut(shard).filter(|_| is_queued) else { return false };
-            let is_expected = queue.among(0..u32::MAX).any(|tile| tile.announced_to == Some(OWN_NAME));
-            queue.is_in_line &= is_expected;
-            queue.is_in_line
-        });
-        self.line = line;
-    }
-
-    pub fn join_line(&mut self, round: Round, shard: Shard) {
-        if self.queue_mut(shard).is_some_and(|queue| !std::mem::replace(&mut queue.is_in_line, true)) {
-            self.line.retain(|&(_, other)| other != shard);
-            self.line.push((round, shard));
+    /// Takes back what the node's own threads were told of some tiles.
+    pub fn withdraw(&mut self, tiles: Range<u32>) {
+        let plan = self.header.plan;
+        let [first, last] =
+            [tiles.start, tiles.end - 1].map(|tile| plan.shard_of(TileId(tile.min(plan.outline.tiles - 1))));
+        for (shard, round) in
+            Vec::from_iter(self.runners_among(first..last + 1).map(|(shard, runner)| (shard, runner.next)))
+        {
+            let own = plan.tiles(shard);
+            let place = |tile: u32| tile.clamp(own.start, own.end) - own.start;
+            let Some(queue) = self.queue_mut(shard) else { continue };
+            let indices = queue.withdraw(place(tiles.start)..place(tiles.end), OWN_NAME);
+            self.withdrawn.extend(indices.into_iter().map(|index| (TileId(own.start + index), round)));
         }
     }
 
     /// Whether a shard that is about to begin round 1 comes after one of these and before the other. It shares its input with
-    /// both, so the line waits for it while there is time.
+    /// both, and would pass the tiles that were announced without it.
     pub fn has_latecomer_between(&self, before: Option<Shard>, after: Shard) -> bool {
         let first = before.filter(|&before| before < after).map_or(0, |before| before + 1);
-        self.runners_among(first..after).any(|runner| runner.is_starting(1))
+        self.runners_among(first..after).any(|(_, runner)| runner.is_starting(1))
     }
 }

@@ -145,11 +145,11 @@ fn voids_a_bay_and_a_slow_store_leave_few_cores_idle() {
 }
 
 #[test]
-fn machines_of_uneven_speed_run_their_tiles_in_the_order_in_which_they_were_announced() {
+fn few_of_the_tiles_that_machines_of_uneven_speed_expect_are_passed_by_others() {
     let fleet = Trial { nodes: 8, threads: 8, uneven: true, core: Some(3), store: true, ..LONG_ROUND };
     let trial = Trial { watershed: true, side: 49_152, tile_micros: 200_000, ..fleet };
     let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
-    assert!(timing.passed_tiles <= 200, "{timing}");
+    assert!(timing.passed_tiles <= 600, "{timing}");
 }
 
 #[test]

@@ -28,7 +28,8 @@ const PLANNED_TILES: usize = 4096;
 const PLANNED_SHARDS: usize = 512;
 /// It is told of no more than so many of those at a time, since that holds up a task.
 const PLANNED_AT_ONCE: usize = 512;
-/// Most helpers are soon handed shards of their own. So one is told of so many tiles, and so many for each that it has run.
+/// Most helpers are soon handed shards of their own. So one is told of so many tiles, and so many for each that it has run,
+/// unless requests are dear.
 const PLANNED_FOR_A_HELPER: [usize; 2] = [64, 8];
 
 /// A new range begins with the input around it, which has to be fetched and decoded once more. That pays for work of this
@@ -147,6 +148,7 @@ impl Run {
         let planned = match taker {
             _ if self.header.plan.outline.needs.cache_bytes == 0 => 0,
             None => PLANNED_TILES,
+            Some(_) if self.header.plan.fetch_time() > Duration::from_micros(RANGE_COST_MIN[0]) => PLANNED_TILES,
             Some(_) => PLANNED_TILES.min(PLANNED_FOR_A_HELPER[0] + PLANNED_FOR_A_HELPER[1] * spell.tiles),
         };
         let mut shards = 0;

@@ -51,7 +51,7 @@ Without slow requests the two times were 3.3 and 9.9 s before, and 2.9 and 7.5 s
 | Keep the store's conditions in the job's claim | It saves 20 writes. But the commit would trust what was true of the store hours or days before |
 | Do not abort the uploads that this process has completed | Built, and taken back. It saved 2 round trips and 11 writes, but a test that kills a writer at every other request then had too few steps |
 | Hedge the requests of an upload | A second beginning leaves an upload that nobody has noted. Where tags are random, a late part spoils the completion |
-| Begin the uploads of all three ranks of metadata at once | It would save 8 more. The seeded histories make one request at a time, and would not cover it |
+| Begin the uploads of all three ranks of metadata at once | It would save up to 8 more. The seeded histories make one request at a time, and would not cover it |
 
 ## A small job's writes
 
@@ -64,6 +64,17 @@ Only a long job's entries [waited for their round](the-price-of-a-write.md), so 
 | `--nodes 4 --side 65536` | 294 | 280 | 43.1 | 42.6 |
 
 The 64 results that follow such a job are unchanged.
+
+## A correction, and the areas
+
+These goals of [an update](an-update-that-costs-what-it-changes.md) had no figures for a Zarr. They are from `benches/corrections.py` with 601 pieces in a frame of 41 gigapixels, 100 ms a request and a quick build on a busy machine. `seamline areas` then ran three times on the same store.
+
+| Map | Three named updates of one tile | Goal | `areas` | Goal |
+|---|---|---|---|---|
+| `.vrt` | 153 to 201 requests, 5.3 to 5.5 s | 300 and 10 s | 45 requests, 3.5 to 3.6 s | 2 s, **missed** |
+| `.zarr` | 214 to 235 requests, 6.2 to 6.8 s | The same | 40 requests, 2.6 to 2.8 s | 2 s, **missed** |
+
+`areas` computes for 0.6 s, and waits for the store for the rest. The frame of 8 terapixels is still unmeasured: even for one terapixel, the first job was refused since it wanted 172 GiB of disk.
 
 ## What is left
 

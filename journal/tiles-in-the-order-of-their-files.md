@@ -77,6 +77,7 @@ The last is now the dearest layout, at 1.3 cents a gigapixel, of which 1.1 are p
 
 **At its real size the stack gains far less.** A window of 4096 x 131072 pixels, in files of 365056 x 365056, took 16,879 reads on two nodes of two threads and 12 GiB, against 22,786 before. Round 1 with the submission took 11,444, where two panels of ten rows need 3,620 and the submission 1,400.
 The store's log shows blocks that were fetched one by one for the first ten seconds. Probably tiles had been announced in another order than they ran in, while early blocks filled the room. Later rounds, with much sea, took 5,400.
+Once tiles ran in the order of their announcement (8d90778e), one more run took only **6,176** until round 1 was saved, with the same digest. But its later rounds took 13,000, so the whole took 19,157. Most were for single blocks in rounds 9 to 11, and the job ended with round 9. Hardly a tile was lent. We did not find out why those blocks had no copies.
 
 ## Wrong guesses
 
@@ -88,6 +89,7 @@ The store's log shows blocks that were fetched one by one for the first ten seco
 
 - **Two rows of tiles must fit in the scratch space,** or each tile fetches its strips again. That space is an eighth of the free disk and at most 16 GiB, which with 180 classes is a width of 90,000 pixels. So 80 gigapixels of 180 classes in one file of strips still cannot be solved. Uncompressed strips could be cut into ranges, but by arithmetic that takes 1 to 4 cents a gigapixel in requests.
 - Uncompressed strips of 180 classes are 300 GB for a gigapixel with data. Whatever the order, 3 cents leave a node of eight cores no less than 0.5 GB a second to receive.
+- **A stack's later rounds** can take twice the requests of its first, at 181 for each tile that wakes without a copy. Work beyond the job's last round pays that too.
 - Compressed strips on a disk, resampled rasters, and updates of part of a map still run by number.
 - A dry run still counts a stack's requests as for squares.
 - The tiles that host the tree of cells are few only among consecutive numbers. So a huge job by rows counts every tile as a host, and may get smaller shards than it needs.

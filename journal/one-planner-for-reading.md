@@ -104,7 +104,7 @@ A process's first twenty reads are never hedged. An answer that stalls midway st
 ## What is left
 
 - **Tiles do not run in the order of strips.** A file in strips is read once only if the scratch space holds half of it decoded, and each node of a cluster reads the whole width. Cutting rows into ranges is no cure: 512 rows of 180 classes across 10,000 columns fill a gigabyte, and make 100,000 requests a gigapixel. The cure is to deal and run tiles by rows. Tiles' numbers are in answers and proofs, so that needs a mapping between shards and tiles in the protocol.
-- **A node is never told that an announced tile was lent.** So on a cluster it plans with only the first half of what it has left, and small shares get short runs.
+- **A node is never told that an announced tile was lent.** So on a cluster it plans with only the first half of what it has left, and small shares get short runs. ([It is told now](what-a-nodes-threads-wait-for.md), and still plans so.)
 - **Opening a GeoTIFF takes four requests,** of which three look for sidecars, on each node that reads it. For files of 6144 pixels that is 200 a gigapixel, and a small job on a stack pays 1,700.
 - **The parts of a larger mosaic's list are still loaded late,** and count against the memory for opening files while their job runs. A few such jobs on a small node could keep others from being opened. This has no test yet.
 - GDAL stores a COG's mask between its blocks. Those are fetched ahead now, but each by itself.

@@ -53,3 +53,4 @@ The next thing to try is an encoder of our own that writes zstd's frames with ru
 - `tests/corpus` needs a sharded store at the next release.
 
 We asked for a machine with a GPU three more times for 0.6.0, and none could be started.
+Six more requests, with the tests and the benchmark ready to run, got none either.

@@ -76,7 +76,7 @@ With 3e35ccec and the fresh seed 237718 it took 132 s in place of 284, or 0.36 c
 
 ## The target again
 
-The target had only run on the seed that we tuned on, with a build that has other answers. So the final program, 200864b0, ran it on seed 237718. [The benchmarks page](../docs/performance.md) has those runs.
+The target had only run on the seed that we tuned on, with a build that has other answers. So the final program, 200864b0, ran it on seed 237718. [The benchmarks page of that release](what-0-4-0-gained.md#the-figures-that-the-manual-gave) has those runs.
 
 | Seconds | fff53c0e, calm | With faults | 200864b0, calm | With faults |
 |---|---|---|---|---|

@@ -2,7 +2,7 @@
 <!-- Checking and measuring: How this release compares with 0.3.0 and with the baseline, and what each change gained by itself -->
 
 Release 0.3.0 (38deda38) was tuned on the synthetic mosaic, which ends in round 1, reads no file and gives every machine the same work. On a real network's output in an object store, 400 cores needed sixty times as long for a pixel.
-This release set out to take that job from 9.5 rented core-hours a gigapixel to 0.5. [The benchmarks page](../docs/performance.md) has the final build's figures. This page gathers those of the way there from the other pages, which have the methods.
+This release set out to take that job from 9.5 rented core-hours a gigapixel to 0.5. [The last section](#the-figures-that-the-manual-gave) has the final build's figures. This page gathers those of the way there from the other pages, which have the methods.
 
 ## Against 0.3.0
 
@@ -86,3 +86,53 @@ Most of these are single runs on a loaded machine. Counts are exact, but times a
 - With a store, each commit is confirmed one request later, and nothing is confirmed while the store is away.
 - The Rust grew from 117,000 lines to about 160,000, tests included.
 - [Another page](what-the-redesigns-cost.md) times the checks and the log beside the output.
+
+## The figures that the manual gave
+
+These stood on the benchmarks page until 0.6.0.
+
+### On a cluster
+
+`benches/many_machines.py` labeled the watershed of seed 237718 at 872448 x 496640 pixels, which is 260 gigapixels with data in 1.8 TB. The store took 100 ms a request, and allowed 5,500 reads a second.
+There were 3 core nodes and 397 workers, with one thread and 3 GiB each, on 50 virtual machines whose speed can differ twofold. The 32 cores that stored the map are not counted. Each column is one run.
+
+| | Calm | With faults and users |
+|---|---|---|
+| Checking and submitting | 26 s | 24 s |
+| Round 1 | 482 s | 511 s |
+| Rounds 2 to 10 | 57 s | 65 s |
+| Publishing as Zarr | 116 s | 35 s |
+| Rented core-hours a gigapixel, and the goal | **0.29**, 0.5 | **0.27**, 0.65 |
+| Time in solvers; nodes and stores; the kernel and the hypervisor; idle | 30%; 6%; 11%; 53% | 35%; 6%; 11%; 49% |
+| Bytes read over bytes stored. The goal of 1.25 is **missed** | 1.37 | 1.30 |
+
+In the second run 16 single workers fell silent, and once 136 together. Empty ones came three minutes later, and all 400 count as rented throughout. Its 30 users labeled 64 megapixels each, and waited 5 to 34 s.
+The calm run is the slower since its publisher stood still, and another node took over. Both gave the same digest, and `tools/audit.py` confirmed 34 random tiles of the first.
+The store's rate sets the pace. [The journal](four-hundred-nodes.md) has the other runs.
+
+A correction of 512 x 512 pixels with `--update`, to a `.vrt` of 41 gigapixels in such a store, took 16 to 17 s on one of those machines in three runs. About 5 s of that lists the inputs, so the goal of 5 s for the rest is **missed**.
+
+### A fleet on one machine
+
+`benches/fleet.py alone calm faults users --store --seed 640917` ran once, with 3 core nodes and 24 workers on a quiet AMD EPYC with 32 cores.
+
+| | Result | Target |
+|---|---|---|
+| Wall time over that of one process with as many threads, which took 82 s | 1.12 | 1.25 |
+| Rented time with faults over that without | 1.22 | 1.3 |
+| The slowest 1% of small jobs meanwhile, on the mosaic and on the watershed | 3.3 s and 6.6 s | 3 s, **missed** |
+
+### On one machine
+
+`benches/real_jobs.py --seed 239203` ran three times each with 0.4.0 and with 0.3.0, by turns, on four threads of a quiet AMD EPYC with AVX2.
+The times are medians of the whole command's CPU time, in nanoseconds for a pixel with data.
+
+| Job | Time | Over 0.3.0's | In the worst pair | Target |
+|---|---|---|---|---|
+| The watershed, 180 classes | 496 | 0.10 | 0.11 | 0.2 |
+| The watershed, 5 classes | 218 | 0.22 | 0.22 | 0.15, **missed** |
+| A U-Net's float logits | 279 | 0.23 | 0.25 | 0.15, **missed** |
+| Learned weights, 5 classes | 919 | 0.17 | 0.17 | 0.15, **missed** |
+| A survey with weather | 728 | 0.43 | 0.44 | 0.3, **missed** |
+| Learned weights, 180 classes | 1,372 | 0.43 | 0.46 | 0.4, **missed** |
+| The built-in mosaic | 343 | 0.88 | 0.98 | 1 |

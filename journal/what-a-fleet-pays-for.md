@@ -72,7 +72,7 @@ A graph's tile once panicked on its own last output. The simulator stands for a 
 The tile now fails its job as a grid's does.
 
 ## On a quiet machine
-[The benchmarks page](../docs/performance.md) has the figures of e3ad1c9c on a fresh seed. Against [those of 1d731fa8](pixels-in-the-lanes.md#on-a-quiet-machine), the ratios of the three jobs that read or learn 180 classes fell by a quarter to a third, and two rose.
+[The benchmarks page of that release](what-0-4-0-gained.md#the-figures-that-the-manual-gave) has the figures of e3ad1c9c on a fresh seed. Against [those of 1d731fa8](pixels-in-the-lanes.md#on-a-quiet-machine), the ratios of the three jobs that read or learn 180 classes fell by a quarter to a third, and two rose.
 
 - The logits went from 0.14 to 0.27. They took five rounds and not one, and read their input ten times. The seeds differ too, and we have not told the seed from the change.
 - The mosaic went from 0.95 to 1.10, and was slower than 0.3.0 in all three pairs. The proof that every map now carries is a suspect.

@@ -25,7 +25,7 @@ Their records were not kept, so neither cause is proven for its own seed. But ea
 **A step that no client can see.** Round 0 has no report, and counts as the first tenth of the way to round 1. Its last tile makes the progress 0.1, and saving it leaves the progress at 0.1. The leader took that saving for a step, and began its 24 s anew.
 With a store that held its writes for 19 s, and then a starved tile, a real job showed `running`, round 0 and 0.1 from 3.7 s to 43.1 s, with no reason. That fits seed 930920, whose job lost its reason without getting further.
 
-**The check was blind.** The recorder dropped `progress` from lists of jobs. In a starved run a job got from 0.07 to 0.1, and so rightly lost its reason, but the only sight of that which counted was a list. That fits seed 587829, whose job's progress rose and was not counted. Lists now keep it.
+**The check was blind.** The recorder dropped `progress` from lists of jobs. In a starved run a job got from 0.07 to 0.1, and so rightly lost its reason, but the only sight of that which counted was a list. That fits seed 587829, whose job's progress rose and was not counted. Lists now keep it, and somebody else found that as strict.
 
 Our first guess was that a new leader inherits a lower progress than a client has seen. No record showed that. A load of 400 was not needed either: to pin a whole record to two cores starves it, and nobody else.
 
@@ -44,6 +44,8 @@ One demand had become laxer, and is restored.
 | `test_nightly.py` | A warm start may now have the digest of a cold one. It must take fewer rounds and name its start. Its `--trust-input` follows an announced break |
 | `test_others_files_in_a_state.py`, `test_masks_at_low_temperatures.py`, `test_fractions_in_a_penalty.py` | Their open bugs were mended, and each test became wider. But three cases of masks had been held to 1e-4, and were allowed 1e-3. They have their test again |
 
+Of the tests that changed at the end, those of series, of fetching and of the checker's fractions only lost a mark or a refusal that has gone. One of the planner follows its new rule, that a run steps over one block.
+
 Two changes had not been read by anybody else. A young job's packs gather for a sixth of its age, where it was an eighth. That changes only when an unsaved entry is written, the cap of 8 s stays, and the test that it satisfies is unchanged.
 A sample is again timed by the wall clock. Its time decides how work is dealt and what a dry run foretells, and no answer depends on either.
 
@@ -51,10 +53,10 @@ A sample is again timed by the wall clock. Its time decides how work is dealt an
 
 | Find | Way | Outcome |
 |---|---|---|
-| The saving of round 0 hid a standstill | Above | Mended: clients now see that step |
-| A job stood in `publishing` for 31 s while 45 others ended. Its publisher led the cluster, and lost the store just after its commit. Once another node led, it began anew and waited 15 s for the store | Seed 336862 | Mended: it now only repeats its report |
-| An update of a series undoes another reviewer's pins in silence, against promise 138 | Two updates in turn, each with its own pins | It is being mended. The maps were right for the pins that were given |
-| It replaces a date that another program has edited, against promise 139 | An edit with rasterio | It is being mended. The edited map was kept for good |
+| The saving of round 0 hid a standstill | Above | **Open,** and without a test, since the only one that we have is timed. A fix let round 0's tiles reach only 0.09. With it a seeded test of the simulator missed its staged event, for a cause that was not found, so the fix was left out |
+| A job stood in `publishing` for 31 s while 45 others ended. Its publisher led the cluster, and lost the store just after its commit. Once another node led, it began anew and waited 15 s for the store | Seed 336862 | Mended for that moment: it now only repeats its report. No record has shown the same before a commit |
+| An update of a series undoes another reviewer's pins in silence, against promise 138 | Two updates in turn, each with its own pins | Mended: it warns |
+| It replaces a date that another program has edited, against promise 139 | An edit with rasterio | Mended: it refuses |
 | A job that was imported after a recovery stood still for 34 s, and gave no reason for the last 13. It seems that its 24 s began at the import | Seed 573707 | **Open,** and without a test |
 | For 6 s after two sides had met, revoking a user of the other side got 404, with the way round, where jobs got 503 | The same | Left: the operator is told, and nothing is confirmed |
 | In a store, no second machine looks at a commit any more | Reading | An announced break of promise 118. The earlier code also went on if no other machine saw it |
@@ -63,7 +65,7 @@ These trials found nothing:
 
 | Mechanism | Trial |
 |---|---|
-| Tiles by rows | Eight seeds of strips and stacks in a store, against the same files on a disk. They had merging, confidences, certificates, odd numbers of shards, a wiped node, windows, updates, series and marginals. The record's surveys now come in strips too |
+| Tiles by rows | Twelve seeds of strips and stacks in a store, against the same files on a disk. They had merging, confidences, certificates, odd numbers of shards, a wiped node, windows, updates, series and marginals. The record's surveys now come in strips too |
 | Updates and restores of a series | Nine changes of the settings were refused. Restores were right with a date that had been edited, in a copied folder, and with a map of change that one run had left out. The record has corrected series too |
 | Hedged requests, listings by the last key, reading ahead | They were read, and then recorded |
 
@@ -81,4 +83,4 @@ The load was 50 to 320 on 32 cores. No record has a wrong bit.
 | 26d8a21e | 622093 | 7 | 841 | 9 | 1,150 | None |
 | 26d8a21e | 573707 | 7 | 1,892 | 26 | 2,904 | **The 34 s and the 404 above. Two first lines took 1.1 and 2.1 s.** One cancelled job was done on the other side, which is A19. So are six other answers of 404 and one twin that was not listed yet: see below |
 
-**A late recovery.** Under that load `cluster recover` took 56 to 59 s, where the timetable has 50. The steps after it were then all overdue, so the clients saw both sides in the instant of healing, and not 15 s later. That is the time before the sides have met, which A19 excepts. Those steps now keep their distances.
+**A late recovery.** Under that load `cluster recover` took 56 to 59 s, where the timetable has 50. The steps after it were then all overdue, so the clients saw both sides in the instant of healing, and not 15 s later. That is the time before the sides have met, which A19 excepts. Those steps now keep their distances, and somebody else found that as strict too.

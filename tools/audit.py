@@ -125,7 +125,7 @@ class Probabilities:
         levels = 1 + max(map(len, self.paths))
         self.shape, self.strength = self.probabilities.shape[1:], int(smoothing * 2**self.fraction_bits / levels)
         # As xarray reads it, the fill value of an array of version 2 with named dimensions is its nodata value.
-        self.nodata = self.guide.fill_value if "_ARRAY_DIMENSIONS" in self.guide.attrs else None
+        self.nodata = self.guide.attrs.get("nodata", self.guide.fill_value if "_ARRAY_DIMENSIONS" in self.guide.attrs else None)
         # The guide's contrast is measured in the middle of each of 8 x 8 cells.
         rows, columns = (self.middles(length) for length in self.shape)
         squares = np.concatenate([square.compressed() for y in rows for x in columns for square in self.squared_differences((y, x))])

@@ -35,3 +35,44 @@ The shares are of the time until 90% were done, from `/proc` on each machine. A 
 - **The sea's rounds made 265,000 reads of single chunks,** for only 65 GB.
 - **A country is admitted.** Eight terapixels were submitted in 31 s, and read at 13 GB/s for the 85 s that we gave them. Their status promised an end in 6 minutes, where that rate needs over 70, because tiles without data counted as progress.
 - **Cancelling that job cost 30 cents.** It wrote a result for each of its 60,000 shards, though it had saved no round.
+
+## After: a terapixel
+We then mended [the listing and the publisher's chains](while-a-fleet-idles.md), and [the reading ahead](what-a-nodes-threads-wait-for.md). This program was 2d4f7817 with those changes, shortly before they were merged. The nearest commit is 8d90778e, which also has small later changes to loans, strips and series.
+
+**1,015 gigapixels were published after 727 s, with a gap of 0.071%. The limit is 300 s,** for 7,148 GB at the 23.8 GB/s that `curl` got on this fleet (39 to 398 MB/s a machine). The solvers took 254 ns a pixel, which alone would need 258 s. So the job took 2.4 times its limit.
+The bill is **0.556 cents a gigapixel**: 0.448 for cores, 0.071 for reads and 0.037 for writes. The goal of 0.4 is missed. Eight terapixels would take about 90 minutes, which is an extrapolation.
+
+| Phase | Seconds | Half, 90% and all of the machines were done | Computing | Kernel and tunnels | Taken by the host | Disk | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| Submitting | 8 | One client | 2% | 4% | 3% | 0% | 91%, for the client | |
+| Round 1 | 501 | 501, 501, 501 | 45% | 17% | 6% | 0% | 31%. The threads waited for input 43% of their time, and for a core 8% | No tail |
+| Rounds 2 to 10 | 134 | 125, 128, 131 | 29% | 6% | 5% | 0% | 60%. The threads waited for input 58%, for the round's end 7% and for borders 2% | They had 0.8 to 1.4 times the median work, so chance |
+| Publishing | 85 | 54, 62, 68 | 22% | 9% | 8% | 0% | 61%, mostly for writes, as we infer from their times | Two had a fifth to a third more bytes. The publisher went on alone for 17 s |
+
+What the threads waited for comes from the nodes' own `seamline_thread_seconds_total`, which does not cover painting. Half of the reads took 99 ms and 1% over 2.7 s, and the writes 470 ms and 4.9 s.
+
+| | Before, at 260 gigapixels | After, at 1,015 |
+|---|---|---|
+| Bytes over stored | 1.56 | 1.23 |
+| MB/s into a machine in round 1, and `curl`'s | 97 of 178 | 131 of 190 |
+| Reads a gigapixel, in round 1 and in later rounds | 2,130 and 1,020 | 1,120 and 550 |
+| The slowest 1% of reads | 5.3 s | 2.7 s |
+
+The size and the fleet changed together with the program, so this does not tell what each change gained. Larger shares have shorter rims by themselves. Later rounds took 51 s in place of 70 at the same size, in the run below.
+
+## With faults: 260 gigapixels
+The same fleet then ran the first job again, while 30 users came within 280 s. A worker fell silent after 25 s and another after 95. After 55 s a zone of 42 machines went, with the leader. Empty machines came three minutes after each loss. The store refused everything from 130 s to 190.
+
+- **The answer held.** The digest was that of the calm run with the earlier program, and `tools/audit.py` confirmed six random tiles from outside. The terapixel was not audited, since its machine lacked a library.
+- **The time did not hold: 596 s and 1.68 cents, with an operator's help.** When the store came back, one node could read the input first, and the leader gave it all 4,000 shards. Its 124 peers idled for four minutes. We killed that node after about 440 s, and the map was published 155 s later.
+- **The cause, by reading the code.** Shards are dealt among the nodes that can read the input at that moment. Afterwards only a hand-over moves them, and it leaves out any node that has a shard still to load.
+- **A fix is written, and not merged.** `patches/dealing-again-after-an-outage.patch`, in this folder, deals anew what a node is still loading, if it holds over four times its share. It came too late for the checks that a change to the scheduler needs, and it is untested.
+- No user's job failed. The 21 who missed the outage waited 8 to 29 s, through the zone's loss too, and the other nine 36 to 85 s.
+
+## What stands in the way
+1. **The network, in round 1.** It has no tail, and the threads wait for input. We read 1.15 times the input at 69% of what `curl` gets. Only fewer bytes would lower the limit, and the guide is 35% of them.
+2. **The store's rate, in the sea's rounds.** They make 554,000 reads, which take 101 of their 134 s at 5,500 a second. A tile that wakes should find its input on its node.
+3. **Publishing** is 12% of the time, with most cores idle.
+4. **Then the solver,** which takes 3.6 times its floor, and nearly as long as the network's limit.
+
+The archives' layouts were not run on rented machines again, since these runs used up the time. [Their requests](tiles-in-the-order-of-their-files.md) were counted on one machine.

@@ -149,7 +149,7 @@ These are the targets of speed, cost and accuracy. [The outside check](checking-
 
 | The fleet | Found | Verdict |
 |---|---|---|
-| A country for 0.4 cents in an hour, and 0.5 with faults; 95% of the users wait under 30 s | On 64 cores, 0.65 and 1.22 cents for 16 gigapixels, and 90% of the users. [A thousand cores](the-main-job-on-a-thousand-cores.md) have their own page | Missed |
+| A country for 0.4 cents in an hour, and 0.5 with faults; 95% of the users wait under 30 s | [On 1,000 cores](the-main-job-on-a-thousand-cores.md), 0.56 cents for a terapixel, which makes about 90 minutes for a country. With faults 1.68 for 260 gigapixels, and 70% of the users | Missed |
 | An archive for 3 cents, with faults | 3.05 for COGs and 9.1 for a stack, both calm and small, and before tiles ran by rows | Missed, and not measured since |
 | A country is admitted on two thirds of the machines, in 65,536 shards | On 19 | Met |
 | An almost empty frame of that size is published | Our try ended when the machine's disk, with 0.7 GB free, was full. The job paused, and said so | Unmeasured |

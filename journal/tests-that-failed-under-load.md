@@ -93,3 +93,12 @@ The test now fills the disk according to the job's own estimate, and also assert
 
 - **A dry run admitted a job that was then refused.** After a refusal for memory, the dry run tried a sample of the tiles and the submission did not. That showed once a sample could lower a job's memory. One function now decides for both, and `test_a_huge_job_lets_small_ones_in_and_gives_way_to_the_nightly_run` is unchanged.
 - **Seed 8000000204 could not be recovered, and the simulated operator was wrong.** A fault had put an old disk into a scrapped machine. Only that disk had the newest identity, so the operator found no survivor that belonged to it. The real command hears only machines that answer. The operator now passes over scrapped ones, and the seed goes on to every later check.
+
+## At a load of 700
+A whole run of 63db9cae shared its 32 cores with the promise check, and five tests of clusters failed. Four waited in vain for a leader, for a node or for answers, and one got an empty answer. All five passed together at a load of about 120. We did not find their causes, and changed none of them.
+
+- `test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget`
+- `test_uploaded_jobs_that_were_admitted_keep_to_the_memory_together`
+- `test_a_crowd_shares_one_session_so_that_its_solvers_give_way`
+- `test_a_job_that_the_cut_off_quorum_has_finished_stays_done_under_its_id`
+- `test_dry_runs_through_many_nodes_keep_the_leader_no_busier_than_through_one`

@@ -84,3 +84,29 @@ The load was 50 to 320 on 32 cores. No record has a wrong bit.
 | 26d8a21e | 573707 | 7 | 1,892 | 26 | 2,904 | **The 34 s and the 404 above. Two first lines took 1.1 and 2.1 s.** One cancelled job was done on the other side, which is A19. So are six other answers of 404 and one twin that was not listed yet: see below |
 
 **A late recovery.** Under that load `cluster recover` took 56 to 59 s, where the timetable has 50. The steps after it were then all overdue, so the clients saw both sides in the instant of healing, and not 15 s later. That is the time before the sides have met, which A19 excepts. Those steps now keep their distances, and somebody else found that as strict too.
+
+## The final build
+
+The release build of 63db9cae met all 93 kinds of fault, on fresh seeds, beside the whole suite. The load was 500 to 740 on 32 cores for all but the last minutes, and the records had about seven of those cores.
+Four clusters ran for 28 minutes each. Faults came so slowly under that load that three more were started for the kinds that were left. `full_etcd` and the small workers need short runs of their own. The rolling upgrade changed between this build and the `quick` one of the same code.
+
+**No record has a wrong bit, a lost job or result, a round that went back, a mixed map or a leak. But the goal of no breach is missed:** eight of the nine clusters fail the check, seven of them on promises of time. Nothing was run again.
+
+| Seed | Cluster | Seconds | Faults | Jobs | Standstills without a reason | Other breaches of time | Silences of over a second |
+|---|---|---|---|---|---|---|---|
+| 225471 | 7 | 1,682 | 32 | 697 | 3 | The fifth vote was not back a minute after a shortage | 6 |
+| 884914 | 5 | 1,694 | 15 | 581 | 0 | Under six faults of a minority, some jobs stood still for over 30 s | 7 |
+| 791237 | 7 | 1,685 | 12 | 742 | 5 | | 5 |
+| 351214 | 3 and 4 workers, a store | 1,680 | 19 | 510 | 3, and one late reason | Jobs stood still for 36 and 41 s, under a turnover and the upgrade | 5 |
+| 315019 | 7 | 647 | 8 | 216 | 0 | | 2 |
+| 147282 | 7 | 703 | 6 | 310 | 4 | | 5 |
+| 108865 | 3 and 4 workers, a store | 628 | 7 | 181 | 0 | | 0 |
+| 308878 | 3 and 4 small workers, a store | 518 | 3 | 126 | 1 | One job stood still for 48 s while two workers were cut off from the leader | 0 |
+| 207697 | 5 | 257 | 1 | 99 | 0 | | 0 |
+
+- **One submission failed without cause,** under seed 884914 and between two faults. After 3 s the program said that a piece which it had just uploaded was not there, and exited with 1. No job had been confirmed. The cause is not known, and no test shows it.
+- **Standstills.** The verdicts name 18 jobs, of which 17 have a low priority. We looked at five. In three, tiles were made again after a fault: the progress rose through values that a client had seen before, so the leader counted steps and the check did not. The worst of those got no further for 147 s, and gave a reason for most of that time. In a fourth the progress rose again too, with no earlier value in the part that we read. The fifth is the job of 48 s. It gave its reason in time, and has the symptom that [was thought to be mended](checking-series-and-resampling.md#the-records).
+- **Votes.** Learners are added one at a time, and each took 18 to 31 s to be promoted. Jobs ended meanwhile.
+- **Four records show less than they should.** Under seeds 308878 and 207697 one kind of job never finished, and no forgotten key was tried. Under 791237 and 147282 the quorum confirmed no `forget` while the sides were apart.
+
+**What this does not tell.** The load was far higher than in any earlier record, and the breaches of time are of the kinds that starving a record gave before. At loads of 100 to 300, four records of 26d8a21e and one of cadf4415 (seed 554740, with a store: 528 s, 9 faults and 527 jobs) had no breach of time. But the last changes to reading ahead were recorded only here, so nothing separates their part from the load's. A record on a quiet machine should come first.

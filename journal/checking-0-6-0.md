@@ -109,4 +109,4 @@ Four clusters ran for 28 minutes each. Faults came so slowly under that load tha
 - **Votes.** Learners are added one at a time, and each took 18 to 31 s to be promoted. Jobs ended meanwhile.
 - **Four records show less than they should.** Under seeds 308878 and 207697 one kind of job never finished, and no forgotten key was tried. Under 791237 and 147282 the quorum confirmed no `forget` while the sides were apart.
 
-**What this does not tell.** The load was far higher than in any earlier record, and the breaches of time are of the kinds that starving a record gave before. At loads of 100 to 300, four records of 26d8a21e and one of cadf4415 (seed 554740, with a store: 528 s, 9 faults and 527 jobs) had no breach of time. But the last changes to reading ahead were recorded only here, so nothing separates their part from the load's. A record on a quiet machine should come first.
+**What this does not tell.** The load was higher than in any earlier record, and the breaches of time are of the kinds that starving a record gave before. At loads of 50 to 300, four of the seven records of 26d8a21e and the one of cadf4415 (seed 554740, with a store: 528 s, 9 faults and 527 jobs) had no breach of time. But the last changes to reading ahead were recorded only here, so nothing separates their part from the load's. A record on a quiet machine should come first.

@@ -163,7 +163,7 @@ def test_every_entry_reaches_the_changelog():
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
-    ids = r"\b[A-Z]\d+\b"
+    ids = r"\b[A-Z]+\d+\b"
     pages = "".join((ROOT / page).read_text() for page in ("README.md", "docs/known-issues.md", "docs/limits.md"))
     listed = re.findall(ids, " ".join(re.findall(r"<!--(.*?)-->", pages)))
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))

@@ -17,7 +17,7 @@ CONVERTED = ["0.2.0", "0.3.0"]
 TAGGED = [release for release in RELEASES if release not in CONVERTED]
 BUCKET = "corpus"
 # The last thing that a conversion makes in a folder.
-MARKER = "format-7"
+MARKER = "format-8"
 
 # The settings of every `predict` store.
 WINDOW, HALO = 32, 8

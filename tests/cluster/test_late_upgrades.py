@@ -23,8 +23,8 @@ def stored_leadership(cluster):
     return base64.b64decode(pair["value"])
 
 
-@pytest.mark.parametrize("release", ["0.4.0-early"])
-def test_a_node_of_an_earlier_format_is_shut_out_and_holds_up_nobody(unpack):  # noqa: F811
+@pytest.mark.parametrize("release, format", [("0.4.0-early", b"5"), ("0.5.0", b"7")])
+def test_a_node_of_an_earlier_format_is_shut_out_and_holds_up_nobody(unpack, format):  # noqa: F811
     class OlderNode(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
@@ -33,7 +33,7 @@ def test_a_node_of_an_earlier_format_is_shut_out_and_holds_up_nobody(unpack):  #
             self.send_response(200)
             self.send_header("Content-Length", "1")
             self.end_headers()
-            self.wfile.write(b"5")
+            self.wfile.write(format)
             was_asked.set()
 
     cluster, was_asked = unpack("cluster").up("--reset-roots"), threading.Event()
@@ -61,8 +61,9 @@ def test_a_node_of_an_earlier_format_is_shut_out_and_holds_up_nobody(unpack):  #
     assert was_asked.is_set()
 
 
-def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up):
-    """The stand-in answers as formats 5 and 6 do: it reads today's greetings, and its own name no format."""
+@pytest.mark.parametrize("says", [{}, {"format": 7}], ids=["5 and 6", "7"])
+def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up, says):
+    """The stand-in reads today's greetings. Its own name no format, as in formats 5 and 6, or that of 0.5.0 and 0.6.0."""
 
     class OlderNode(http.server.BaseHTTPRequestHandler):
         def do_POST(self):
@@ -89,7 +90,7 @@ def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up):
     identity = json.loads((cluster.disk("n4") / "identity").read_text().split("\n", 1)[1])
     nobody, late = {"index": 0, "members": []}, address(cluster, "n4")
     greeting = {"address": late, "machine": "n4", "life": 1, "identity": identity, "directory": nobody, "callers": 0}
-    greeting |= {"member": "Absent", "is_damaged": False, "is_able": True, "is_leaving": False}
+    greeting |= {"member": "Absent", "is_damaged": False, "is_able": True, "is_leaving": False} | says
     calling, serving = ssl.create_default_context(cafile=authority), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     for tls in calling, serving:
         tls.load_cert_chain(own)
@@ -110,7 +111,7 @@ def test_a_node_of_an_earlier_format_gets_no_vote_and_founds_nothing(up):
     assert "Running" in post("greet", greeting)["member"], "it would take the cluster for dead"
     assert "later release" in post("join", greeting)["Err"]
     successor = identity | {"recoveries": 1, "nonce": 1}
-    assert post("bootstrap", {"identity": successor, "directory": nobody, "skips_unreadable": False}) == 422
+    assert post("bootstrap", {"identity": successor, "directory": nobody, "skips_unreadable": False} | says) == 422
     assert etcd(cluster, "n1")["identity"] == before
 
 

@@ -34,7 +34,10 @@ fn name_of(cluster: &ClusterIdentity) -> String {
     format!("{FOLDER}/{:016x}", cluster.origin)
 }
 
-fn damaged(name: &str) -> io::Error {
+fn unreadable(name: &str, content: &[u8]) -> io::Error {
+    if Attested::has_later_format(content) {
+        return io::Error::other(format!("a later release of Seamline has written its {name}; upgrade this node"));
+    }
     io::Error::other(format!("its {name} is damaged; delete that"))
 }
 
@@ -67,7 +70,7 @@ impl Arbiter {
     }
 
     fn read(&self, name: &str) -> Result<Option<Attested>, String> {
-        let open = |(content, _): Object| Attested::open(&content).ok_or_else(|| damaged(name));
+        let open = |(content, _): Object| Attested::open(&content).ok_or_else(|| unreadable(name, &content));
         self.folder.get(name).and_then(|found| found.map(open).transpose()).map_err(|error| self.explain(&error))
     }
 
@@ -123,7 +126,7 @@ impl Arbiter {
             let (content, tag) = found.unzip();
             match attestation.step(content.as_deref()) {
                 ArbiterStep::Answer(ruling) => return Ok(ruling),
-                ArbiterStep::Damaged => return Err(damaged(&name)),
+                ArbiterStep::Damaged => return Err(unreadable(&name, &content.unwrap_or_default())),
                 ArbiterStep::Write(content, ruling) => {
                     self.reserve.spend(|| self.check_conditions())?;
                     // It may have been deleted meanwhile, which is an error for the condition.

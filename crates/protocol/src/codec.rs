@@ -11,15 +11,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of what nodes send each other. A node refuses packets of any other.
-pub const WIRE_VERSION: u8 = 9;
+pub const WIRE_VERSION: u8 = 10;
 
 /// The version of what nodes and etcd keep. Earlier ones are converted, and a node refuses a later one.
-pub const DISK_VERSION: u8 = 7;
+pub const DISK_VERSION: u8 = 8;
 
 /// The encoding of what nodes and etcd keep: MessagePack, with the name of every field and variant.
 ///
 /// A stored type may gain a variant, or a field with `#[serde(default)]`. A new name needs `#[serde(rename)]`.
-/// `tests::formats` fails on any change after which something stored would be misread.
+/// An earlier release would drop the addition from whatever it stores again, so each one takes a new [`DISK_VERSION`].
+/// `tests::formats` fails on any change without one, and on any after which something stored would be misread.
 pub mod tagged {
     use bytes::Bytes;
     use serde::Serialize;

@@ -4,7 +4,7 @@
 //! transaction is a compare-and-swap on that. The new keys are then written beside the old ones, which have a nonce in
 //! their names. Only once all are there are the old ones deleted, and the leader's key is given its new value.
 //!
-//! The keys of formats 5 and 6 are read as they are, so those need only a [`Renumbering`].
+//! The keys of formats 5 to 7 are read as they are, so those need only a [`Renumbering`].
 
 use std::collections::BTreeSet;
 use std::io;

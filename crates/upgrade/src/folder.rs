@@ -6,9 +6,9 @@
 //! 2. `format-4` is renamed to `converted-from-4`. This is the commit point.
 //! 3. The old segments are deleted, and `files/converted` is renamed to `files/installing`.
 //! 4. Its files are moved up.
-//! 5. `inherited` is made, the names that an earlier release takes for its own are removed, and `format-7` is made.
+//! 5. `inherited` is made, the names that an earlier release takes for its own are removed, and `format-8` is made.
 //!
-//! Format 7 only adds fields and variants to formats 5 and 6, whose folders therefore need only the last step.
+//! Format 8 only adds fields and variants to formats 5 to 7, whose folders therefore need only the last step.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -22,7 +22,7 @@ use crate::{Error, Format, Seal, segments};
 
 const FORMATS: [Format; 2] = [Format::V3, Format::V4];
 
-const TAGGED_FORMATS: [&str; 2] = ["format-5", "format-6"];
+const TAGGED_FORMATS: [&str; 3] = ["format-5", "format-6", "format-7"];
 const INHERITED: &str = "inherited";
 
 /// The name that marks a folder of today's format.

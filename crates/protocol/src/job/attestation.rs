@@ -16,14 +16,24 @@ use serde::{Deserialize, Serialize};
 use super::backup::Backup;
 use super::watermark::{Terms, Watermark};
 use crate::api::{Address, ClusterIdentity};
-use crate::codec::hash64;
 use crate::codec::tagged::{decode, encode};
+use crate::codec::{DISK_VERSION, hash64};
 
-/// A checksum and the content follow this. The first format was the bare content, which no text can be taken for.
-const FORMAT: &[u8] = b"arbiter 7\n";
+/// The first lines of disk formats 6 and 7, whose checksums cover only the content. That of format 5 is the bare content.
+const EARLIER_MARKS: [&[u8]; 2] = [b"arbiter 2\n", b"arbiter 7\n"];
 
-/// It is read in the same way. The nodes that wrote it must not recover from a backup of which they would drop a part.
-const FORMAT_OF_DISK_6: &[u8] = b"arbiter 2\n";
+/// An arbiter's first line, which a checksum of both and the content follow. It names the disk format, so that no earlier
+/// release recovers from a backup of which it would drop a part.
+fn mark(format: u8) -> Vec<u8> {
+    format!("arbiter {format}\n").into()
+}
+
+/// The content of an object with this first line, if its checksum fits.
+fn unseal<'a>(object: &'a [u8], mark: &[u8]) -> Option<&'a [u8]> {
+    let (checksum, content) = object.strip_prefix(mark)?.split_first_chunk()?;
+    let expected = if EARLIER_MARKS.contains(&mark) { hash64(&[content]) } else { hash64(&[mark, content]) };
+    (*checksum == expected.to_le_bytes()).then_some(content)
+}
 
 /// Every transaction of etcd's carries them.
 const RESTORED_EPOCHS_MAX: usize = 8;
@@ -94,17 +104,24 @@ impl Attested {
     }
 
     fn seal(&self) -> Bytes {
-        let content = encode(self);
-        [FORMAT, &hash64(&[&content]).to_le_bytes(), &content].concat().into()
+        self.seal_as(DISK_VERSION)
     }
 
-    /// `None` if the object is damaged.
+    fn seal_as(&self, format: u8) -> Bytes {
+        let (mark, content) = (mark(format), encode(self));
+        [&mark[..], &hash64(&[&mark, &content]).to_le_bytes(), &content].concat().into()
+    }
+
+    /// `None` if the object is damaged, or [of a later release](Self::has_later_format).
     pub fn open(object: &[u8]) -> Option<Attested> {
-        let Some(sealed) = object.strip_prefix(FORMAT).or(object.strip_prefix(FORMAT_OF_DISK_6)) else {
-            return decode(object);
-        };
-        let (checksum, content) = sealed.split_first_chunk()?;
-        (*checksum == hash64(&[content]).to_le_bytes()).then(|| decode(content))?
+        let own = mark(DISK_VERSION);
+        let content = EARLIER_MARKS.into_iter().chain([&own[..]]).find_map(|mark| unseal(object, mark));
+        decode(content.unwrap_or(object))
+    }
+
+    /// Whether the object is a sound arbiter of a later disk format.
+    pub fn has_later_format(object: &[u8]) -> bool {
+        (DISK_VERSION + 1..=u8::MAX).any(|format| unseal(object, &mark(format)).is_some())
     }
 }
 
@@ -246,6 +263,21 @@ mod tests {
             assert_eq!(attestation.step(Some(&sealed[..bit / 8])), ArbiterStep::Damaged);
         }
         assert_eq!(Attested::open(&encode(&attestation.attested)), Some(attestation.attested));
+    }
+
+    #[test]
+    fn an_arbiter_names_its_disk_format_and_only_earlier_ones_open() {
+        let attested = attest(&ClusterIdentity::new(9), None, at(7, 10)).attested;
+        let content = encode(&attested);
+        for mark in EARLIER_MARKS {
+            assert!(!attested.seal().starts_with(mark), "an earlier release would recover from it");
+            let earlier = [mark, &hash64(&[&content]).to_le_bytes(), &content].concat();
+            assert_eq!(Attested::open(&earlier).as_ref(), Some(&attested));
+        }
+        let later = attested.seal_as(DISK_VERSION + 1);
+        assert!(Attested::open(&later).is_none() && Attested::has_later_format(&later));
+        let misnamed = [&mark(DISK_VERSION + 1), &attested.seal()[mark(DISK_VERSION).len()..]].concat();
+        assert!(!Attested::has_later_format(&misnamed) && !Attested::has_later_format(&attested.seal()));
     }
 
     #[test]

@@ -1,11 +1,11 @@
-//! The wire format is pinned, and values of the disk format are kept, so that neither changes by accident.
+//! The wire and disk formats are pinned, and values of each disk format are kept, so that none changes by accident.
 //!
 //! ```text
 //! SEAMLINE_ANNOUNCE=1 cargo test -p seamline-protocol formats
 //! ```
 //!
-//! That records the wire format, once [`WIRE_VERSION`] has been raised. To the disk format's file it adds a value with
-//! each new field and variant. It never replaces anything.
+//! That records a format, once [`WIRE_VERSION`] or [`DISK_VERSION`] has been raised. It never changes a file that exists.
+//! A new field or variant takes a new disk format too, since an earlier release would drop it.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -33,6 +33,9 @@ use crate::{DISK_VERSION, Packet, Users, WIRE_VERSION};
 
 /// Enough to meet every variant of every message many times.
 const SAMPLES: usize = 20_000;
+
+/// Its file also has the values of formats 5 and 6.
+const FIRST_KEPT_FORMAT: u8 = 7;
 
 fn samples<T: DeserializeOwned>(sampler: &mut Sampler) -> impl Iterator<Item = T> {
     (0..SAMPLES).map(|_| T::deserialize(&mut *sampler).expect("any value can be made"))
@@ -65,13 +68,80 @@ fn the_wire_format_is_the_announced_one() {
         digest::<ShardResult>(&mut sampler, "results", tagged::encode),
     ];
     lines.extend(sampler.shapes);
-    let (found, path) = (lines.join("\n") + "\n", golden(&format!("wire-{WIRE_VERSION}.txt")));
+    check_pinned(&format!("wire-{WIRE_VERSION}.txt"), &lines);
+}
+
+fn check_pinned(file: &str, lines: &[String]) {
+    let (found, path) = (lines.join("\n") + "\n", golden(file));
     if is_announcing() && !path.exists() {
         std::fs::write(&path, &found).unwrap();
     }
     let golden = std::fs::read_to_string(&path).unwrap_or_default();
-    let changed: Vec<_> = lines.iter().filter(|line| !golden.lines().any(|known| known == *line)).collect();
+    let changed: Vec<_> = lines.iter().filter(|line| !golden.lines().any(|known| known == *line)).take(8).collect();
     assert!(found == golden, "{path:?} has changed; {} says how to announce that. New: {changed:#?}", file!());
+}
+
+/// What is done with each type that is stored.
+trait Visitor {
+    fn tagged<T: DeserializeOwned + Serialize>(&mut self, name: &str);
+    fn fixed<T: DeserializeOwned>(&mut self, name: &str, write: fn(&T) -> Bytes, read: fn(&[u8]) -> Option<T>);
+
+    fn visit_all(&mut self) {
+        self.tagged::<Key>("key");
+        self.tagged::<Delta>("ledger");
+        self.tagged::<DecisionBody>("decision");
+        self.tagged::<ShardResult>("result");
+        self.tagged::<Users>("users");
+        self.tagged::<Terms>("terms");
+        self.tagged::<Leadership>("leadership");
+        self.tagged::<StoredPage>("page");
+        self.tagged::<Attested>("arbiter");
+        self.tagged::<Chunk>("chunk");
+        self.fixed::<Indexed>("line", encode, decode);
+        self.fixed::<(Head, Body)>("entry", encode, decode);
+        self.fixed::<Key>(
+            "frame",
+            |key| [&frame::prefix(7, key, b"value")[..], b"value"].concat().into(),
+            |bytes| frame::at(7, &Bytes::copy_from_slice(bytes), 0).map(|frame| frame.key),
+        );
+    }
+}
+
+/// Makes the lines of today's disk format: values with every field and variant, and the shapes of all types in them.
+#[derive(Default)]
+struct Recorder {
+    values: Vec<String>,
+    shapes: BTreeSet<String>,
+}
+
+impl Recorder {
+    /// Samples values, and keeps those that `is_wanted` picks.
+    fn record<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        write: fn(&T) -> Bytes,
+        mut is_wanted: impl FnMut(usize, &[u8]) -> bool,
+    ) {
+        let mut sampler = Sampler::new();
+        for (index, bytes) in samples(&mut sampler).take(2000).map(|sample| write(&sample)).enumerate() {
+            if is_wanted(index, &bytes) {
+                self.values.push(format!("{name} {}", hex::encode(bytes)));
+            }
+        }
+        self.shapes.extend(sampler.shapes.into_iter().map(|shape| format!("shape {shape}")));
+    }
+}
+
+impl Visitor for Recorder {
+    fn tagged<T: DeserializeOwned + Serialize>(&mut self, name: &str) {
+        let mut known = BTreeSet::new();
+        let has_news = |_, bytes: &[u8]| tags(bytes).filter(|tag| known.insert(tag.clone())).count() > 0;
+        self.record::<T>(name, |value| tagged::encode(value), has_news);
+    }
+
+    fn fixed<T: DeserializeOwned>(&mut self, name: &str, write: fn(&T) -> Bytes, _: fn(&[u8]) -> Option<T>) {
+        self.record(name, write, |index, _| index < 24);
+    }
 }
 
 /// Stored values, each on a line: what it is, and its bytes in hexadecimal.
@@ -82,35 +152,21 @@ impl Kept {
         let lines = self.0.lines().filter_map(|line| line.split_once(' ')).filter(|(kind, _)| *kind == name);
         lines.map(|(_, bytes)| hex::decode(bytes).unwrap()).collect()
     }
+}
 
-    fn add(&mut self, name: &str, bytes: &[u8], news: impl std::fmt::Debug) {
-        assert!(is_announcing(), "no {name} that is kept has {news:?}; {} says how to add one", file!());
-        self.0 += &format!("{name} {}\n", hex::encode(bytes));
-    }
-
-    /// Each value is read without loss, and together they have every field and variant.
-    fn check_tagged<T: DeserializeOwned + Serialize>(&mut self, name: &str) {
-        let mut known = BTreeSet::new();
+impl Visitor for Kept {
+    /// Each value is read without loss.
+    fn tagged<T: DeserializeOwned + Serialize>(&mut self, name: &str) {
         for bytes in self.values(name) {
             let read: T = rmp_serde::from_slice(&bytes).unwrap_or_else(|why| panic!("a stored {name} is lost: {why}"));
             let (old, new) = (leaves(&bytes), leaves(&tagged::encode(&read)));
             let lost: Vec<_> = old.difference(&new).collect();
             assert!(lost.is_empty(), "a stored {name} loses {lost:?}");
-            known.extend(tags(&bytes));
-        }
-        for bytes in samples::<T>(&mut Sampler::new()).take(2000).map(|sample| tagged::encode(&sample)) {
-            let news: Vec<String> = tags(&bytes).filter(|tag| known.insert(tag.clone())).collect();
-            if !news.is_empty() {
-                self.add(name, &bytes, news);
-            }
         }
     }
 
     /// Each value comes out the same when it is read and written again.
-    fn check_fixed<T: DeserializeOwned>(&mut self, name: &str, write: fn(&T) -> Bytes, read: fn(&[u8]) -> Option<T>) {
-        if self.values(name).is_empty() {
-            samples(&mut Sampler::new()).take(24).for_each(|sample| self.add(name, &write(&sample), "any content"));
-        }
+    fn fixed<T: DeserializeOwned>(&mut self, name: &str, write: fn(&T) -> Bytes, read: fn(&[u8]) -> Option<T>) {
         for bytes in self.values(name) {
             assert!(read(&bytes).is_some_and(|value| write(&value) == bytes), "a stored {name} is misread");
         }
@@ -138,27 +194,12 @@ fn tags(bytes: &[u8]) -> impl Iterator<Item = String> {
 }
 
 #[test]
-fn all_that_was_stored_in_this_disk_format_is_still_read() {
-    let path = golden(&format!("disk-{DISK_VERSION}.txt"));
-    let mut kept = Kept(std::fs::read_to_string(&path).unwrap_or_default());
-    kept.check_tagged::<Key>("key");
-    kept.check_tagged::<Delta>("ledger");
-    kept.check_tagged::<DecisionBody>("decision");
-    kept.check_tagged::<ShardResult>("result");
-    kept.check_tagged::<Users>("users");
-    kept.check_tagged::<Terms>("terms");
-    kept.check_tagged::<Leadership>("leadership");
-    kept.check_tagged::<StoredPage>("page");
-    kept.check_tagged::<Attested>("arbiter");
-    kept.check_tagged::<Chunk>("chunk");
-    kept.check_fixed::<Indexed>("line", encode, decode);
-    kept.check_fixed::<(Head, Body)>("entry", encode, decode);
-    kept.check_fixed::<Key>(
-        "frame",
-        |key| [&frame::prefix(7, key, b"value")[..], b"value"].concat().into(),
-        |bytes| frame::at(7, &Bytes::copy_from_slice(bytes), 0).map(|frame| frame.key),
-    );
-    if is_announcing() {
-        std::fs::write(path, kept.0).unwrap();
+fn the_disk_format_is_the_announced_one_and_all_that_was_stored_is_still_read() {
+    let mut recorder = Recorder::default();
+    recorder.visit_all();
+    let lines = Vec::from_iter(recorder.shapes.into_iter().chain(recorder.values));
+    check_pinned(&format!("disk-{DISK_VERSION}.txt"), &lines);
+    for format in FIRST_KEPT_FORMAT..=DISK_VERSION {
+        Kept(std::fs::read_to_string(golden(&format!("disk-{format}.txt"))).unwrap()).visit_all();
     }
 }

@@ -5,10 +5,14 @@ use seamline_publish::{Kept, Listed, Log, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::draft::DATE;
 use super::revision::RUN;
 
 /// The commit of each file of a series records its [`Siblings`] by this key.
 const SERIES: &str = "series";
+
+/// A scheme, nothing and a bucket: the parts between the slashes of `s3://bucket`.
+const URL_ROOT_PARTS: usize = 3;
 
 /// All files of a series, by their paths from the folder that has them all. That may be moved, or mounted elsewhere.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,31 +29,64 @@ pub(super) fn record_series(places: &[String], own: usize, about: &mut Value) {
     about[SERIES] = json!(Siblings { paths: places.iter().map(|place| place[shared.len()..].into()).collect(), own });
 }
 
+/// Where the files of a series are, as seen from one of them.
+#[derive(Debug, Default, PartialEq)]
+struct Places {
+    /// That file, and those that have been moved or copied with it, if it has been.
+    members: Vec<String>,
+    /// The way to these leads out of a folder, or from a file, that has another name than it was written under. So they may
+    /// belong to the series of which this is a copy.
+    outsiders: Vec<String>,
+}
+
+impl Siblings {
+    /// From the `place` where the file that records this now lies.
+    fn seen_from(&self, place: &str) -> Places {
+        let mut places = Places::default();
+        let Some(own) = self.paths.get(self.own) else { return places };
+        let (own, here) = (Vec::from_iter(own.split('/')), Vec::from_iter(place.split('/')));
+        for (number, path) in self.paths.iter().enumerate() {
+            let parts = Vec::from_iter(path.split('/'));
+            let shared = own.iter().zip(&parts).take_while(|(own, other)| own == other).count();
+            let (way_up, way_down) = (&own[shared..], &parts[shared..]);
+            // A map of change may lie in another store, and then no folder has both.
+            let is_elsewhere = if path.contains("://") { shared < URL_ROOT_PARTS } else { parts[0].is_empty() && shared == 0 };
+            let folder = &here[..here.len().saturating_sub(way_up.len())];
+            let (found, is_member) = match is_elsewhere {
+                _ if number == self.own => (place.into(), true),
+                true => (path.clone(), here == own),
+                false => ([folder, way_down].concat().join("/"), here.ends_with(way_up)),
+            };
+            if is_member { &mut places.members } else { &mut places.outsiders }.push(found);
+        }
+        places
+    }
+}
+
 /// Those of the series that a version in this log belongs to. There are none if it is of none.
-fn places_of(log: &Log, version: Option<&Version>) -> Vec<String> {
-    let Siblings { paths, own } =
-        version.and_then(|it| Siblings::deserialize(&it.about[SERIES]).ok()).unwrap_or_default();
-    let place = log.place().to_string();
-    let levels = paths.get(own).map_or(0, |path| path.split('/').count());
-    let shared = place.rmatch_indices('/').nth(levels.saturating_sub(1)).map_or("", |(at, _)| &place[..=at]);
-    let place_of = |(number, path): (usize, &String)| match number == own {
-        true => place.clone(),
-        // Its map of change may lie in another store.
-        false if path.starts_with('/') || path.contains("://") => path.clone(),
-        false => format!("{shared}{path}"),
-    };
-    paths.iter().enumerate().map(place_of).collect()
+fn places_of(log: &Log, version: Option<&Version>) -> Places {
+    let siblings = version.and_then(|it| Siblings::deserialize(&it.about[SERIES]).ok());
+    siblings.unwrap_or_default().seen_from(&log.place().to_string())
 }
 
 /// Publishes a kept version again. It gives the places of the files that were written with those which it has replaced,
 /// but not with the kept one, and so stay as they are.
 pub fn restore(log: &Log, kept: &Listed) -> Result<Vec<String>, OutputError> {
-    let places = places_of(log, kept.version.as_ref());
+    let Places { members: places, outsiders } = places_of(log, kept.version.as_ref());
     let Some(run) = kept.version.as_ref().map(|version| &version.about[RUN]).filter(|_| !places.is_empty()) else {
         return log.restore(kept).map(|_| others_of(log, &[log.place().to_string()]));
     };
+    for place in &outsiders {
+        if Log::version_at(place.as_ref())?.is_some_and(|it| it.version.about.get(DATE).is_some()) {
+            return Err(OutputError::Unusable(format!(
+                "{} is one date of a series, and has been copied or renamed without {place}; put it back, or copy {} by hand",
+                log.place(),
+                kept.place
+            )));
+        }
+    }
     places.iter().try_for_each(|place| Log::finish_commits_at(place.as_ref()))?;
-    let (mut all, mut staying) = (Vec::new(), Vec::new());
+    let (mut all, mut staying) = (Vec::new(), outsiders);
     for place in &places {
         let (is_asked_for, other) = (*place == log.place().to_string(), Log::read(place.as_ref())?);
         let mut versions = other.versions().map_err(|cause| OutputError::Failed { path: place.clone(), cause })?;
@@ -77,5 +114,30 @@ pub fn restore(log: &Log, kept: &Listed) -> Result<Vec<String>, OutputError> {
 
 /// The files that were written with a log's current version, but for the `restored` ones.
 fn others_of(log: &Log, restored: &[String]) -> Vec<String> {
-    places_of(log, log.current()).into_iter().filter(|place| !restored.contains(place)).collect()
+    let Places { members, outsiders } = places_of(log, log.current());
+    members.into_iter().chain(outsiders).filter(|place| !restored.contains(place)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seen_from(place: &str, written: &[&str]) -> [Vec<String>; 2] {
+        let mut about = json!({});
+        record_series(&Vec::from_iter(written.iter().map(|&it| it.to_owned())), 0, &mut about);
+        let Places { members, outsiders } = Siblings::deserialize(&about[SERIES]).unwrap().seen_from(place);
+        [members, outsiders]
+    }
+
+    #[test]
+    fn a_copy_has_only_the_files_that_were_copied_with_it() {
+        for (root, change) in [("/a", "/a/c"), ("/a", "/b/c"), ("/a", "s3://b/c"), ("s3://a", "s3://b/c"), ("s3://a", "/b/c")] {
+            let [first, second, copy, its_second] = ["m/1", "m/2", "t/1", "t/2"].map(|it| format!("{root}/{it}"));
+            let written = [&first, &second, change];
+            assert_eq!(seen_from(&first, &written), [&written[..], &[]]);
+            assert_eq!(seen_from(&copy, &written), [&[&*copy, &its_second][..], &[change]]);
+        }
+        assert_eq!(seen_from("s3://b/x/m/1", &["/a/m/1", "/a/c"]), [&["s3://b/x/m/1", "s3://b/x/c"][..], &[]]);
+        assert_eq!(seen_from("/a/copy", &["/a/1", "/a/2"]), [["/a/copy"], ["/a/2"]]);
+    }
 }

@@ -208,3 +208,28 @@ def test_a_map_stays_private_without_its_log(cluster, root, tmp_path, has_log, e
     assert status != 200 and "not shared with you" in text
     own = post(cluster, "ada", "check", {"key": tmp_path.name, "model": str(out), "reading": AS_SCORES})[1]
     assert "not shared with you" not in own
+
+
+def test_a_shared_update_opens_only_the_pieces_that_it_shows(cluster, root, tmp_path):
+    (folder := root / tmp_path.name).mkdir()
+    (token := tmp_path / "ada").write_text(cluster.tokens["ada"])
+    scores = rasters.write(folder / "scores.tif", rasters.speckled(1, 2, 66 * 8192, 2, 16)[1])
+    login, out = ("--cluster", cluster.folder, "--token-file", token), folder / "map.vrt"
+
+    def publish(pinned, *options):
+        pins = rasters.write(folder / "pins.tif", np.full((2, 100), pinned, "u1"))
+        words = scores, "--scores", "logits", "--pins", pins, "-o", out, *options
+        rig.succeed("watch", rig.succeed("label", *words, "--detach", *login).strip(), *login)
+
+    def is_open_to_bob(path):
+        order = {"key": "k", "model": str(path), "reading": AS_SCORES}
+        return "not shared with you" not in post(cluster, "bob", "check", order)[1]
+
+    publish(1)
+    (private,) = folder.glob("map.vrt.pieces/*/0-0.tif")
+    inherited = private.with_name("0-8192.tif")
+    assert not is_open_to_bob(inherited)
+    publish(0, "--update", "--share", "bob")
+    assert f"{inherited.parent.name}/{inherited.name}" in out.read_text()
+    assert is_open_to_bob(out) and is_open_to_bob(inherited) and not is_open_to_bob(private)
+    assert not any(is_open_to_bob(it) for it in folder.glob(f".seamline/*/originals/{private.parent.name}/0-0.tif"))

@@ -8,9 +8,11 @@ use std::path::Path;
 use seamline_io::access;
 use seamline_store::Place;
 
+use crate::files;
 use crate::layout::{HIDDEN, number_in};
 use crate::log::{Event, Log};
-use crate::state::{Author, DraftId, Version};
+use crate::state::{Area, Author, DraftId, Version};
+use crate::storage::Detail;
 
 /// Whose a file is of which the log knows nothing, given its output and whether it lies at OUT itself.
 type Unlogged = Box<dyn Fn(&Path, bool) -> io::Result<Option<Author>>>;
@@ -20,6 +22,7 @@ pub struct Authorship {
     /// For each folder, the outputs in it that have logs.
     logged: HashMap<String, HashSet<String>>,
     met: HashSet<(String, Portion)>,
+    heirs: HashMap<String, Heirs>,
     unlogged: Unlogged,
     authors: Vec<(String, Author)>,
 }
@@ -30,14 +33,19 @@ enum Portion {
     Out,
     /// With the kept version of this number.
     Kept(u64),
-    Draft(DraftId),
+    /// Among the files of a draft, with the number of the latest version that has taken over this very file, if any has.
+    Draft(DraftId, Option<u64>),
     Other,
 }
+
+/// For each piece that a version shows of an earlier draft, the number of the latest that does.
+type Heirs = HashMap<(DraftId, String), u64>;
 
 impl Authorship {
     /// `unlogged` says who has written an output before it had a log. It is told whether the file lies at OUT itself.
     pub fn new(unlogged: impl Fn(&Path, bool) -> io::Result<Option<Author>> + 'static) -> Authorship {
-        Authorship { logged: HashMap::new(), met: HashSet::new(), unlogged: Box::new(unlogged), authors: Vec::new() }
+        let (logged, met, heirs, authors) = Default::default();
+        Authorship { logged, met, heirs, unlogged: Box::new(unlogged), authors }
     }
 
     /// Looks at a path without links, or a URL.
@@ -47,24 +55,32 @@ impl Authorship {
         // A bucket's name is no output's.
         for at in if file.contains("://") { 3 } else { 1 }..parts.len() {
             if let Some((name, portion)) = output_of(&parts[at..]) {
-                self.add_output(&parts[..at].join("/"), name, portion)?;
+                let piece = if let [_, _, piece] = parts[at..] { Some(without_sidecar(piece)) } else { None };
+                self.add_output(&parts[..at].join("/"), name, portion, piece)?;
             }
         }
         Ok(())
     }
 
-    fn add_output(&mut self, folder: &str, name: &str, portion: Portion) -> io::Result<()> {
+    fn add_output(&mut self, folder: &str, name: &str, mut portion: Portion, piece: Option<&str>) -> io::Result<()> {
         let has_log = match self.logged.entry(folder.into()) {
             Entry::Occupied(known) => known.get().contains(name),
             Entry::Vacant(new) => new.insert(outputs_in(folder)?).contains(name),
         };
-        let met = (format!("{folder}/{name}"), portion);
+        let output = format!("{folder}/{name}");
+        if let (Portion::Draft(draft, heir), Some(piece), true) = (&mut portion, piece, has_log) {
+            if !self.heirs.contains_key(&output) {
+                self.heirs.insert(output.clone(), log_at(output.as_ref())?.heirs()?);
+            }
+            *heir = self.heirs[&output].get(&(*draft, piece.into())).copied();
+        }
+        let met = (output, portion);
         if self.met.contains(&met) {
             return Ok(());
         }
         let output = Path::new(&met.0);
         let (mut authors, is_all) = match has_log {
-            true => Log::unread(output).map_err(io::Error::other)?.reread()?.authors_of(portion)?,
+            true => log_at(output)?.authors_of(portion)?,
             false => (Vec::new(), false),
         };
         if !is_all {
@@ -91,8 +107,8 @@ impl Log {
         let versions = match portion {
             Portion::Out if tail.is_pending => vec![tail.current.clone(), tail.replaced.clone()],
             Portion::Out => vec![tail.current.clone()],
-            Portion::Kept(number) => vec![self.version_numbered(number)?],
-            Portion::Draft(draft) => vec![self.last_version_with(draft)?],
+            Portion::Kept(number) | Portion::Draft(_, Some(number)) => vec![self.version_numbered(number)?],
+            Portion::Draft(draft, None) => vec![self.remaining_versions()?.into_iter().find(|it| it.draft == draft)],
             Portion::Other => vec![None],
         };
         // A copy of what was there before the log has no author.
@@ -103,7 +119,7 @@ impl Log {
             let versions = [&tail.current, &tail.replaced].into_iter().flatten().chain(tail.spares().map(|it| it.1));
             authors.extend(versions.map(|it| it.author.clone()));
             let claims = match portion {
-                Portion::Draft(draft) if draft.claim.is_in_log_of(tail.at) => [draft.claim.number].into(),
+                Portion::Draft(draft, _) if draft.claim.is_in_log_of(tail.at) => [draft.claim.number].into(),
                 _ => tail.placers.clone(),
             };
             for claim in claims {
@@ -129,33 +145,58 @@ impl Log {
         Ok(None)
     }
 
-    /// The latest version that is still there and shows a draft's folders.
-    fn last_version_with(&self, draft: DraftId) -> io::Result<Option<Version>> {
-        let (tail, shows) = (&self.tail, |it: &Version| it.folders.iter().any(|folder| folder.draft == draft));
-        let mut versions = [&tail.current, &tail.replaced].into_iter().flatten().chain(tail.spares().map(|it| it.1));
-        if let Some(version) = versions.find(|it| shows(it)) {
-            return Ok(Some(version.clone()));
+    /// The versions that are still there.
+    fn remaining_versions(&self) -> io::Result<Vec<Version>> {
+        let tail = &self.tail;
+        let recent = [&tail.current, &tail.replaced].into_iter().flatten().chain(tail.spares().map(|it| it.1));
+        let mut versions = Vec::from_iter(recent.cloned());
+        for commit in tail.retained.iter().filter_map(|(_, commit)| *commit) {
+            versions.extend(self.record(commit)?.and_then(|it| it.state.current));
         }
-        for commit in tail.retained.iter().rev().filter_map(|(_, commit)| *commit) {
-            if let Some(version) = self.record(commit)?.and_then(|it| it.state.current).filter(shows) {
-                return Ok(Some(version));
+        Ok(versions)
+    }
+
+    /// A version takes over whole folders, but shows only the latest piece of each name.
+    fn heirs(&self) -> io::Result<Heirs> {
+        let mut heirs = Heirs::new();
+        for version in self.remaining_versions()? {
+            let folders = Vec::from_iter(version.folders.iter().filter(|it| it.area == Area::Pieces));
+            if folders.iter().all(|it| it.draft == version.draft) {
+                continue;
+            }
+            let mut shown = HashMap::new();
+            for (folder, found) in folders.iter().zip(self.list(&folders, Detail::Sizes)?) {
+                // A piece that is lost may have hidden any earlier one.
+                if files::essential(&found).count() < folder.parts {
+                    shown.clear();
+                }
+                shown.extend(files::essential(&found).map(|(suffix, _)| (suffix[1..].to_owned(), folder.draft)));
+            }
+            for (piece, draft) in shown {
+                let latest = heirs.entry((draft, piece)).or_default();
+                *latest = version.number.max(*latest);
             }
         }
-        Ok(None)
+        Ok(heirs)
     }
+}
+
+fn log_at(output: &Path) -> io::Result<Log> {
+    Log::unread(output).map_err(io::Error::other)?.reread()
+}
+
+fn without_sidecar(name: &str) -> &str {
+    [".msk.ovr", ".ovr", ".msk", ".aux.xml"].iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(name)
 }
 
 /// The output in a folder that a file may belong to, by the file's path from there.
 fn output_of<'a>(path: &[&'a str]) -> Option<(&'a str, Portion)> {
-    let draft = |name| DraftId::parse(name).map_or(Portion::Other, Portion::Draft);
+    let draft = |name| DraftId::parse(name).map_or(Portion::Other, |draft| Portion::Draft(draft, None));
     match *path {
         [HIDDEN, name, "kept", kept, ..] => Some((name, number_in(kept).map_or(Portion::Other, Portion::Kept))),
         [HIDDEN, name, "drafts" | "extras" | "originals", folder, ..] => Some((name, draft(folder))),
         [HIDDEN, name, ..] => Some((name, Portion::Other)),
-        [name] => {
-            let map = [".msk.ovr", ".ovr", ".msk", ".aux.xml"].iter().find_map(|ending| name.strip_suffix(ending));
-            Some((map.unwrap_or(name), Portion::Out))
-        }
+        [name] => Some((without_sidecar(name), Portion::Out)),
         [name, ..] if name.to_ascii_lowercase().ends_with(".zarr") => Some((name, Portion::Out)),
         [name, folder, ..] => Some((name.strip_suffix(".pieces")?, draft(folder))),
         [] => None,

@@ -16,7 +16,9 @@ def label_twice(output, change):
     """Gives the labels of the first run."""
     runs = []
     for night in range(2):
-        inputs = [rasters.write(f"{it}.tif", rasters.speckled(9 * night + i, 40, 60, 3)[1]) for i, it in enumerate(DATES)]
+        inputs = [
+            rasters.write(f"{it}.tif", rasters.speckled(9 * night + i, 40, 60, 3)[1]) for i, it in enumerate(DATES)
+        ]
         rasters.run("label", *inputs, "--scores", "logits", "--threads", 2, "-o", output, "--change", change)
         runs.append(labels(output))
     assert runs[0] != runs[1]

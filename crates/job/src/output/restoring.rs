@@ -50,7 +50,8 @@ impl Siblings {
             let shared = own.iter().zip(&parts).take_while(|(own, other)| own == other).count();
             let (way_up, way_down) = (&own[shared..], &parts[shared..]);
             // A map of change may lie in another store, and then no folder has both.
-            let is_elsewhere = if path.contains("://") { shared < URL_ROOT_PARTS } else { parts[0].is_empty() && shared == 0 };
+            let is_elsewhere =
+                if path.contains("://") { shared < URL_ROOT_PARTS } else { parts[0].is_empty() && shared == 0 };
             let folder = &here[..here.len().saturating_sub(way_up.len())];
             let (found, is_member) = match is_elsewhere {
                 _ if number == self.own => (place.into(), true),
@@ -131,7 +132,9 @@ mod tests {
 
     #[test]
     fn a_copy_has_only_the_files_that_were_copied_with_it() {
-        for (root, change) in [("/a", "/a/c"), ("/a", "/b/c"), ("/a", "s3://b/c"), ("s3://a", "s3://b/c"), ("s3://a", "/b/c")] {
+        for (root, change) in
+            [("/a", "/a/c"), ("/a", "/b/c"), ("/a", "s3://b/c"), ("s3://a", "s3://b/c"), ("s3://a", "/b/c")]
+        {
             let [first, second, copy, its_second] = ["m/1", "m/2", "t/1", "t/2"].map(|it| format!("{root}/{it}"));
             let written = [&first, &second, change];
             assert_eq!(seen_from(&first, &written), [&written[..], &[]]);

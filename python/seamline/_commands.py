@@ -3,28 +3,31 @@
 from __future__ import annotations
 
 import argparse
+import functools
 import io
-import os
+import json
 import re
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from . import _native, _nightly
-from ._drawn import Drawing, area_in, check_area_options, readable
+from ._drawn import Drawing, Outline, area_in, check_area_options
 from ._errors import BadInput, Error
-from ._legends import legend_in
+from ._legends import Codebook
 from ._maps import Map
 from ._min_area import min_area_options
-from ._placement import Placement
+from ._placement import Placement, readable
 from ._polygons import is_polygons, rasterize
 from ._predict import predict
 from ._product_commands import run_areas, run_diff, run_polygons, run_sample, run_sheets
+from ._series import files_by_date
 
 # The program has these flags too, but takes no vector files for them.
-DRAWN = {"learn": ["annotations", "validate"], "evaluate": []}
+DRAWN = {"learn": ["guide", "annotations", "validate"], "evaluate": []}
 EXTENDED = ("label", "marginals", "export", "learn", "evaluate")
-MAP_FLAGS = ["pins", "aoi", "previous", "min-area"]
+MAP_FLAGS = ["guide", "pins", "aoi", "previous", "min-area"]
+DATED = ("guide", "pins")
 
 
 class Parser(argparse.ArgumentParser):
@@ -47,22 +50,13 @@ class StoreOnce(argparse.Action):
         setattr(given, self.dest, value)
 
 
-def add_drawing_flags(parser: argparse._ActionsContainer) -> None:
-    parser.add_argument(
-        "--field", default="class", help="the field with each feature's code, or its name in the legend"
-    )
-    parser.add_argument("--layer", help="the layer, if the file has several")
-    parser.add_argument("--line-width", help="of lines and points, in metres, or the field that has it")
-    parser.add_argument("--smallest-on-top", action="store_true", help="draw larger features first")
-
-
 def run_rasterize(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
     """Turn polygons into a raster of annotations or pins"""
     parser.add_argument("polygons", help="a GeoJSON file, a GeoPackage or a Shapefile")
     parser.add_argument("--like", required=True, help="the raster whose grid to take")
     parser.add_argument("-o", "--output", required=True, help="the GeoTIFF to write")
     parser.add_argument("--legend", help="the classes and groups")
-    add_drawing_flags(parser)
+    Drawing.add_flags(parser)
     parser.add_argument("--trust-input", action="store_true", help="let features be hidden, or all lie outside")
     parser.add_argument("--overwrite", action="store_true", help="replace a file that is no raster of one band")
     print("wrote", rasterize(**vars(parser.parse_args(words))))
@@ -106,11 +100,11 @@ def own_flags(command: str) -> argparse.ArgumentParser:
     """Those that this package adds to one of the program's commands."""
     ours = Parser(f"seamline {command}", argparse.SUPPRESS, add_help=False, allow_abbrev=False)
     group = ours.add_argument_group("Vector files")
-    add_drawing_flags(group)
+    Drawing.add_flags(group)
     for flag in DRAWN.get(command, MAP_FLAGS):
-        # A series takes pins for each date.
-        repeats: dict[str, Any] = {"action": "append"} if (command, flag) == ("label", "pins") else {}
-        group.add_argument(f"--{flag}", help=argparse.SUPPRESS, **repeats)
+        # A series takes these for each date, and the program says when they cannot be repeated.
+        repeats: dict[str, Any] = {"action": "append"} if flag in DATED else {}
+        group.add_argument(f"--{flag}", *["--pin"] * (flag == "pins"), help=argparse.SUPPRESS, **repeats)
     if command not in DRAWN:
         group.add_argument("--aoi-layer", metavar="LAYER", help="the layer with the area of interest")
         group.add_argument("--aoi-margin", metavar="PIXELS", type=int, help="also solve so far around that area")
@@ -120,49 +114,68 @@ def own_flags(command: str) -> argparse.ArgumentParser:
 def with_rasters(command: str, words: list[str]) -> list[str]:
     """The arguments of one of the program's commands, with a raster in the place of each vector file."""
     own, rest = own_flags(command).parse_known_args(words)
-    operands, values = _native.arguments_of([command, *rest])
-    if not operands:
-        return words
-    for name in {*operands, values.get("guide", ""), values.get("like", "")} if command != "evaluate" else ():
-        if (index := readable(name)) != name:
-            spellings = {flag + name: flag + index for flag in ("", "--guide=", "--like=")}
-            rest = [spellings.get(word, word) for word in rest]
-            operands, values = _native.arguments_of([command, *rest])
-    legend = values.get("legend") or legend_in(values.get("weights"))
-    how = own.line_width, own.smallest_on_top, "--trust-input" in rest, "scores" in values, Placement.of(values)
-
-    def swap(old: str, new: Any) -> None:
-        rest[len(rest) - 1 - rest[::-1].index(old)] = str(new)
-
-    drawing = Drawing(own.field, own.layer, legend, *how)
+    drawing = Drawing.of_flags(own, "--trust-input" in rest)
     if command == "evaluate":
-        # From the last, as `swap` goes, since one file may be the truth of several maps.
-        for labels, truth in reversed(list(zip(operands[::2], operands[1::2], strict=False))):
-            if is_polygons(truth):
-                swap(truth, Drawing(own.field, own.layer, legend or Map(labels).codebook, *how).raster(truth, labels))
-    elif command == "learn":
+        return with_drawn_truths(rest, drawing)
+    given = {flag: getattr(own, flag.replace("-", "_")) for flag in DRAWN.get(command, MAP_FLAGS)}
+    files = {flag: it if isinstance(it, list) else [it] for flag, it in given.items() if it is not None}
+    try:
+        _native.reading_in([command, *rest, *as_flags(files)])
+    except BadInput:
+        # The program says what is wrong, and how the command is used.
+        return [*rest, *as_flags(files)]
+    operands, values = _native.arguments_of([command, *rest])
+    spellings = {name: readable(name) for name in (*operands, values.get("like", ""))}
+    spellings |= {f"--like={name}": f"--like={index}" for name, index in spellings.items()}
+    rest, operands = ([spellings.get(word, word) for word in part] for part in (rest, operands))
+    job = Outline(operands, json.loads(_native.reading_in([command, *rest])))
+
+    if command == "learn":
         if not own.annotations:
             if is_polygons(own.validate):
                 raise BadInput(f"{own.validate} needs a mosaic to lie on; give --annotations too, or held-out scenes")
-            swap(operands[0], drawing.scenes(operands[0]))
-        own.validate = own.validate and drawing.scenes(own.validate)
+            swap(rest, operands[0], drawing.scenes(operands[0], job.keywords))
+        if own.validate and not is_polygons(own.validate):
+            files["validate"] = [drawing.scenes(own.validate, job.keywords)]
     else:
         check_area_options(own.aoi, own.aoi_layer, own.aoi_margin)
         if is_polygons(own.aoi):
-            own.aoi = drawing.burnt(area_in(own.aoi, own.aoi_layer, own.aoi_margin), operands[0])
+            files["aoi"] = [str(drawing.burnt(area_in(own.aoi, own.aoi_layer, own.aoi_margin), job.grid))]
         if own.min_area:
-            options = min_area_options(own.min_area, operands[0], drawing.placement)
-            own.min_area = options.pop("min_area")
-            rest += [f"--{key.replace('_', '-')}={value}" for key, value in options.items()]
-    for flag in DRAWN.get(command, MAP_FLAGS):
-        given = getattr(own, flag.replace("-", "_"))
-        for value in given if isinstance(given, list) else [] if given is None else [given]:
-            is_dated = (
-                flag == "pins" and len(operands) > 1 and re.match(r"[^/=]+=", value) and not os.path.exists(value)
-            )
-            date, sign, file = value.partition("=") if is_dated else ("", "", value)
-            rest.append(f"--{flag}={date}{sign}{drawing.raster(file, operands[0]) if is_polygons(file) else file}")
-    return rest
+            files |= {key.replace("_", "-"): [value] for key, value in min_area_options(own.min_area, job).items()}
+
+    @functools.cache
+    def raster(flag: str, file: str) -> str:
+        return readable(file) if flag == "guide" else str(drawing.raster(file, job)) if is_polygons(file) else file
+
+    dates = [date for _, date in _native.written_dates(operands, job.keywords.get("dates", []), None)]
+    for flag, names in files.items():
+        if not (dates and flag in DATED):
+            files[flag] = [raster(flag, name) for name in names]
+            continue
+        by_date = files_by_date(flag, names, dates)
+        if any(raster(flag, name) != name for name in by_date.values()):
+            files[flag] = [f"{date}={raster(flag, name)}" for date, name in by_date.items()]
+    return [*rest, *as_flags(files)]
+
+
+def with_drawn_truths(words: list[str], drawing: Drawing) -> list[str]:
+    """The same for `evaluate`, where each truth is drawn on its own map."""
+    operands, values = _native.arguments_of(["evaluate", *words])
+    # From the last, as `swap` goes, since one file may be the truth of several maps.
+    for labels, truth in reversed(list(zip(operands[::2], operands[1::2], strict=False))):
+        if is_polygons(truth):
+            features = drawing.features(truth, Codebook.of(values.get("legend")) or Map(labels).codebook)
+            swap(words, truth, drawing.burnt(features, Placement.of(values).reader(labels, is_only_a_grid=True)))
+    return words
+
+
+def as_flags(values: Mapping[str, Sequence[str]]) -> list[str]:
+    return [f"--{flag}={value}" for flag, several in values.items() for value in several]
+
+
+def swap(words: list[str], old: str, new: object) -> None:
+    words[len(words) - 1 - words[::-1].index(old)] = str(new)
 
 
 def run(words: list[str], program: Callable[[list[str]], int]) -> int:

@@ -59,9 +59,7 @@ def stacked_variables(dataset: Any, name: str, classes: Sequence[str] = ()) -> A
     # GDAL describes a band without a name by its number.
     if by_their_numbers(names) and len(set(descriptions)) == len(bands) and "GDAL Band Number 1" not in descriptions:
         stacked.attrs[BAND_NAMES] = descriptions
-    stacked.encoding = bands[0].encoding | {
-        OF_THE_DATASET: {key: it for key, it in dataset.attrs.items() if key != "transform"}
-    }
+    stacked.encoding = bands[0].encoding | {OF_THE_DATASET: dict(dataset.attrs)}
     if len(set(codings)) > 1:
         # An array has one valid range, which must then hold those of all its bands.
         stacked.attrs = {key: it for key, it in stacked.attrs.items() if key not in RANGE_NAMES}

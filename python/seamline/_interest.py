@@ -14,7 +14,7 @@ from ._chunks import Array, Window, runs_of
 from ._drawn import area_in
 from ._errors import BadInput
 from ._ground import Ground, library
-from ._polygons import ENDINGS, UNLABELED, Canvas, is_polygons
+from ._polygons import UNLABELED, Canvas, is_polygons
 
 WINDOWS_AT_ONCE = 1 << 16
 
@@ -33,7 +33,7 @@ class Interest:
     @classmethod
     def of(cls, path: Any, layer: str | None, image: _native.Reader, side: int) -> Interest:
         if not is_polygons(path):
-            raise BadInput(f"aoi= is no vector file; give one that ends in {', '.join(ENDINGS)}")
+            raise BadInput("aoi= is no vector file; give one such as a .geojson, a .gpkg or a .shp")
         area, ground = area_in(path, layer), Ground.of(image)
         shapes, _ = area.placed(ground, is_trusted=False)
         digest = f"{area.digest()[:16]} in {area.crs}"

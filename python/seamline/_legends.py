@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from . import _native
-from ._documents import as_json, content_of
+from ._documents import as_json
 
 Legend = str | os.PathLike[str] | Mapping[str, Any]
 
@@ -40,11 +40,3 @@ class Codebook:
 
     def entries(self) -> list[tuple[str, int]]:
         return [*self.groups, *self.classes]
-
-
-def legend_in(weights: Any) -> Mapping[str, Any] | None:
-    """The legend that weights were learned with. There is none if they are no weights: that is left to the engine."""
-    try:
-        return dict(content_of(getattr(weights, "weights", weights))["legend"])
-    except (OSError, ValueError, KeyError, TypeError):
-        return None

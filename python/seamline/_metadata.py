@@ -139,14 +139,19 @@ def metadata_of(value: Any, name: str) -> Metadata:
         "grid_mapping": as_key(mapping),
         "coordinates": " ".join(of_pixels),
     }
-    if not coordinates.keys() >= set(dimensions[-2:]):
-        # Slicing leaves it stale.
-        attributes.pop("transform", None)
     is_named = own.dimensions or coordinates.keys() & set(dimensions)
     shared = plain(value.encoding.get(OF_THE_DATASET, {}))
-    return with_a_known_crs(
+    about = with_a_known_crs(
         Metadata(name, own.kind, own.shape, dimensions if is_named else (), attributes, None, shared, coordinates)
     )
+    has_lines, keys = coordinates.keys() >= set(dimensions[-2:]), [*attributes, *shared]
+    if "transform" in keys and not (
+        has_lines or any(key.endswith(":shape") for key in keys) or about.georeference()[0]
+    ):
+        # With no CRS, and nothing to check it against, so plain a word is not taken for a place.
+        attributes.pop("transform", None)
+        shared.pop("transform", None)
+    return about
 
 
 def with_its_group(own: Metadata, array: Any) -> Metadata:

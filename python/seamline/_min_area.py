@@ -11,9 +11,9 @@ from typing import Any
 import numpy as np
 
 from ._chunks import Array
+from ._drawn import Outline
 from ._errors import BadInput
 from ._ground import Ground
-from ._placement import Placement
 
 SQUARE_METRES = {"m2": 1, "m²": 1, "ha": 10_000, "km2": 1_000_000, "km²": 1_000_000}
 AMOUNT = re.compile(rf"(^|[,=])\s*(\d+\.?\d*|\.\d+)\s*({'|'.join(SQUARE_METRES)}|px)\s*(?=,|$)")
@@ -25,8 +25,11 @@ KNOTS_MAX = 4096
 TOLERANCES = (0.001, 0.01)
 
 
-def min_area_options(given: Any, like: str, placement: Placement) -> dict[str, str]:
-    """The engine's options for a number, a text such as `100m2,road=0` or a dictionary by class, on the raster `like`."""
+def min_area_options(given: Any, job: Outline, is_in_pixels: bool = False) -> dict[str, str]:
+    """The engine's options for a number, a text such as `100m2,road=0` or a dictionary by class.
+
+    If it `is_in_pixels`, they hold on any grid: an area is as many pixels as where this job's have their usual size.
+    """
 
     def entry(name: Any, amount: Any) -> str:
         return ("" if name is None else f"{name}=") + str(amount).removesuffix(".0")
@@ -50,7 +53,9 @@ def min_area_options(given: Any, like: str, placement: Placement) -> dict[str, s
         raise BadInput(f"--min-area has {found[1]!r}; {fix}")
     text = ",".join(entries)
     is_on_the_ground = any(found[3] != "px" for found in AMOUNT.finditer(text))
-    areas = pixel_areas(Ground.of(placement.reader(like))) if is_on_the_ground else None
+    areas = pixel_areas(Ground.of(job.grid)) if is_on_the_ground else None
+    if is_in_pixels and isinstance(areas, dict):
+        areas = float(np.median(areas["square_metres"]))
     # With a space, the engine cannot take the area for all classes for the end of the one before.
     options = {"min_area": re.sub(r",(?=[1-9]\d\d(,|$))", ", ", AMOUNT.sub(converted, text))}
     return options | ({"pixel_areas": json.dumps(areas, separators=(",", ":"))} if isinstance(areas, dict) else {})

@@ -13,6 +13,7 @@ from typing import Any
 from . import _native
 from ._errors import BadInput
 from ._ground import library
+from ._kept import kept
 from ._layers import is_url, read_layer
 
 # The engine reads an index in GeoJSON by itself.
@@ -50,6 +51,20 @@ class Placement:
 def crs_text(crs: Any) -> str | None:
     """Of a code, a text, or a CRS of pyproj or rasterio."""
     return None if crs is None else str(crs.to_wkt() if hasattr(crs, "to_wkt") else crs)
+
+
+def readable(name: str) -> str:
+    """The name by which the engine reads a raster, which is that of a copy in GeoJSON if it is a tile index."""
+    if (text := index_as_geojson(name)) is None:
+        return name
+
+    # A series names its dates after their files.
+    copy = Path(name).with_suffix(".geojson").name
+
+    def make(folder: Path) -> None:
+        (folder / copy).write_text(text)
+
+    return str(kept(name, text, make) / copy)
 
 
 def index_as_geojson(name: str) -> str | None:

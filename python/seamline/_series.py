@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -116,11 +116,14 @@ def coordinate_of(model: Any, time: Any) -> Any:
 
 def by_date(value: Any, key: str, names: list[str], time: Any, coordinate: Any, axes: int) -> Any:
     """The value as it is if it holds for all dates, and else a `Dated`."""
+    if is_path(value):
+        files = files_by_date(key, [value], names)
+        return value if [*files.values()] == [os.fspath(value)] * len(names) else Dated(files)
     if isinstance(value, Mapping) and not hasattr(value, "dims"):
         keys = as_names(value)
         if unknown := [name for name in keys if name not in names]:
             raise BadInput(f"{key}= names {unknown[0]!r}, and the dates are {names}")
-        return Dated(dict(zip(keys, value.values(), strict=True)))
+        return filled_in(dict(zip(keys, value.values(), strict=True)), key, names)
     if hasattr(value, "dims"):
         if time not in value.dims:
             return value
@@ -139,4 +142,16 @@ def by_date(value: Any, key: str, names: list[str], time: Any, coordinate: Any, 
         return value
     if len(parts) != len(names):
         raise BadInput(f"{key} has {len(parts)} dates, and the model {len(names)}; give one for all, or one for each")
-    return Dated({name: part for name, part in zip(names, parts, strict=True) if part is not None})
+    return filled_in({name: part for name, part in zip(names, parts, strict=True) if part is not None}, key, names)
+
+
+def filled_in(values: dict[str, Any], key: str, names: list[str]) -> Dated:
+    """These values by date, in which each path has its date's name in the place of {date}."""
+    paths = [f"{name}={os.fspath(value)}" for name, value in values.items() if is_path(value)]
+    return Dated(values | files_by_date(key, paths, names))
+
+
+def files_by_date(flag: str, values: Sequence[Any], names: list[str]) -> dict[str, str]:
+    """The file that the engine takes from the values of a flag, for each date that has one."""
+    files = _native.files_by_date(flag, [os.fspath(value) for value in values], names)
+    return {name: file for name, file in zip(names, files, strict=True) if file is not None}

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `call` | Work on a thread of its own, whose events and result Python reads |
 //! | `jobs` | Jobs and clusters, by the same functions as the program's commands |
+//! | `outline` | A job's grid, classes and files, for what is drawn on it |
 //! | `results` | What a result in memory keeps of its input, and its way into a file |
 //! | `loan` | A NumPy array as a raster |
 //! | `raster` | The engine's readers and stores |
@@ -18,6 +19,7 @@ mod file;
 mod jobs;
 mod legend;
 mod loan;
+mod outline;
 mod products;
 mod raster;
 mod results;
@@ -63,9 +65,10 @@ mod _native {
         chunk::{Chunk, Spares},
         file::{File, decompress, index_checksum},
         jobs::{Cluster, Places, create_credentials, run, written_dates},
-        legend::read_legend,
+        legend::{find_classes, read_legend},
         loan::{Loan, array_axes, array_coding, array_georeference, band_places},
         main,
+        outline::{Outline, files_by_date, is_one_image, is_vector, reading_in, scene_to_draw},
         products::{Fleet, Pieces, covered_pixels},
         raster::{Folder, Reader, read_text},
         results::{NewFile, class_counts, class_pixels, classes, evaluate, georeference, is_current, save_raster},

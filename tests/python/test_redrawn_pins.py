@@ -10,7 +10,7 @@ import shapely
 import rasters
 import seamline
 from seamline import _polygons
-from seamline._drawn import Drawing
+from seamline._drawn import Drawing, Outline
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 SIDE = 3000
@@ -46,7 +46,7 @@ def test_a_layer_that_is_edited_gives_the_raster_or_the_refusal_of_a_fresh_one(t
         layer.write_text(json.dumps({"type": "FeatureCollection", "crs": crs, "features": items}))
         fresh = outcome(lambda: seamline.rasterize(layer, like, tmp_path / "fresh.tif"))
         canvases.clear()
-        np.testing.assert_equal(outcome(lambda: Drawing().raster(layer, like)), fresh)
+        np.testing.assert_equal(outcome(lambda: Drawing().raster(layer, Outline([str(like)], {}))), fresh)
         return not isinstance(fresh, str)
 
     # The first of these is hidden in one block, and shows in the next.

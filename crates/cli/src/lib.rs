@@ -12,6 +12,7 @@ mod failure;
 mod frontend;
 mod keywords;
 mod package;
+mod reading;
 mod reminder;
 mod report;
 mod signals;
@@ -31,6 +32,7 @@ pub use commands::run::{JobOptions, Outcome, Places};
 pub use commands::users::create_credentials;
 pub use failure::Failure;
 pub use frontend::Frontend;
+pub use reading::{reading_in_keywords, reading_in_words};
 pub use spelling::with_keywords;
 
 /// Inference on huge graphical models, with a proof, and the same bits on one core or a thousand machines.

@@ -64,7 +64,7 @@ pub use model::{
     About, Form, GraphModel, GraphSurvey, GridChoice, Ground, ImageSource, KeptScores, Map, Model, Opened, Reading,
     SceneSource, Survey, Weighted, WeightsFile, Window, read_graph_weights,
 };
-pub use model::{DATE, Dates, Focus, Repeated, SeriesReading};
+pub use model::{DATE, Dates, Focus, Outline, Repeated, SeriesReading, by_date};
 pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
     Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
@@ -74,7 +74,7 @@ pub use overflow::Overflow;
 pub use planning::{Change, Planned, UpdateRequest, plan_series_update, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::cache::Reader as CacheReader;
-pub use seamline_raster::{FeatureReading, is_raster, may_have_a_recorded_owner, real_name, rects};
+pub use seamline_raster::{FeatureReading, is_one_image, is_raster, may_have_a_recorded_owner, real_name, rects};
 pub use seamline_raster::{ServedTiff, Span};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec, Traffic};

@@ -15,6 +15,7 @@ use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
 use crate::class_names::{ClassNames, plain, spellings};
+use crate::endings::{OF_IMAGES as ENDINGS, vector_names};
 use crate::model::network::{self, Filter, Network};
 use crate::read::Scrutiny;
 use crate::{BandList, BandOrder, Inputs, Legend, Placing, Raster, ScoreKind, ScoreRecipe, side_by_side};
@@ -22,13 +23,9 @@ use crate::{BandList, BandOrder, Inputs, Legend, Placing, Raster, ScoreKind, Sco
 const SCENES_AT_ONCE: usize = 8;
 /// So many levels of folders below the scenes' own are searched for scenes that would be left out.
 const LEVELS_SEARCHED: usize = 4;
-/// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
-const ENDINGS: [&str; 8] = ["npy", "tif", "tiff", "vrt", "zarr", "png", "jpg", "jpeg"];
 /// Images that a scene cannot have.
 const OTHER_ENDINGS: [&str; 12] =
     ["jp2", "img", "webp", "bmp", "gif", "gtiff", "geotiff", "nc", "h5", "hdf", "sid", "ecw"];
-/// The vector files that the Python package reads as a scene's annotations.
-const VECTOR_ENDINGS: [&str; 8] = ["geojson", "gpkg", "shp", "fgb", "json", "kml", "csv", "zip"];
 const LAYOUTS: &str = "give a folder of scenes, each a folder with features.tif and annotations.tif, \
                        or with features.npy [H,W,F] and annotations.npy [H,W]; or a folder with images/ and masks/";
 
@@ -479,6 +476,23 @@ impl SceneFiles {
         self.scenes.iter().map(|scene| &scene.image)
     }
 
+    /// Each one's annotations.
+    pub fn annotations(&self) -> impl Iterator<Item = &ImageFile> {
+        self.scenes.iter().map(|scene| &scene.annotations)
+    }
+
+    /// The features and the annotations in a scene's folder, if it has those only as a vector file.
+    pub fn to_draw(folder: &str) -> Result<Option<[String; 2]>, InputError> {
+        let folder = &Place::parse(folder).map_err(InputError::Invalid)?;
+        let Some(polygons) = polygons_in(folder)? else { return Ok(None) };
+        if ImageFile::locate(folder, "annotations")?.is_some() {
+            return Ok(None);
+        }
+        let missing = || polygons.invalid("it has no features.tif, .vrt or .zarr to draw it on");
+        let features = ImageFile::locate(folder, "features")?.ok_or_else(missing)?;
+        Ok(Some([features.to_string(), polygons.to_string()]))
+    }
+
     /// The features of the scene that has this number.
     pub fn features(&self, scene: usize) -> Option<&ImageFile> {
         self.scenes.get(scene).map(|scene| &scene.image.features)
@@ -543,21 +557,30 @@ impl Annotated {
     }
 }
 
+/// The vector file with a scene's annotations. Where a folder cannot be listed, only names in lower case are found.
 fn polygons_in(folder: &Place) -> Result<Option<Place>, InputError> {
-    for place in VECTOR_ENDINGS.map(|ending| folder.join(&format!("annotations.{ending}"))) {
-        if place.open()?.is_some() {
-            return Ok(Some(place));
-        }
+    let mut names = Vec::from(vector_names("annotations"));
+    if let Ok(listed) = folder.entries() {
+        names = listed.into_iter().filter(|name| names.contains(&name.to_ascii_lowercase())).collect();
+        names.sort();
+    } else {
+        let are_there = side_by_side(&names, SCENES_AT_ONCE, |name| folder.join(name).open().map(|it| it.is_some()))?;
+        names = names.into_iter().zip(are_there).filter_map(|(name, is_there)| is_there.then_some(name)).collect();
     }
-    Ok(None)
+    match &names[..] {
+        [first, second, ..] => {
+            Err(folder.invalid(format!("it has both {first} and {second}; rename the one that does not count")))
+        }
+        names => Ok(names.first().map(|name| folder.join(name))),
+    }
 }
 
 /// Refuses a scene with polygons beside its raster of annotations, since nothing tells which of the two is up to date.
 fn check_has_no_polygons(folder: &Place, annotations: &ImageFile) -> Result<(), InputError> {
     let Some(polygons) = polygons_in(folder)? else { return Ok(()) };
     Err(polygons.invalid(format!(
-        "{} holds this scene's annotations too; move the one that does not count away. The Python package's command \
-         reads polygons as they are",
+        "{} holds this scene's annotations too; where both hold annotations, move the one that does not count away. \
+         The Python package's command reads polygons as they are",
         annotations.name()
     )))
 }

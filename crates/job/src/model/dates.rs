@@ -171,7 +171,8 @@ pub(crate) fn check_names(names: &[String]) -> Result<(), InputError> {
 
 /// The file that each date takes from the values of a flag. Those are one file for all dates, in which [`DATE`] may stand
 /// for their names, or one for each date, or `NAME=FILE` for some of them.
-pub(super) fn by_date(flag: &str, values: &[String], names: &[String]) -> Result<Vec<Option<String>>, InputError> {
+pub fn by_date(flag: &str, values: &[String], names: &[String]) -> Result<Vec<Option<String>>, InputError> {
+    check_names(names)?;
     let named = |value: &String| {
         let (name, file) = value.split_once('=')?;
         Some((names.iter().position(|other| other == name)?, file.to_owned()))

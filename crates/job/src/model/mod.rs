@@ -9,6 +9,7 @@ mod map;
 mod min_area;
 mod night;
 mod origin;
+mod outline;
 mod packed;
 mod pixel_areas;
 mod placement;
@@ -30,13 +31,14 @@ use seamline_raster::Inputs;
 use serde::{Deserialize, Serialize};
 
 use crate::{Backdrop, Goal, Settings};
-pub use dates::{DATE, Repeated, SeriesReading};
+pub use dates::{DATE, Repeated, SeriesReading, by_date};
 pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
 pub(crate) use layers::{FAR_REACH, InputLayer, Role};
 pub use made::KeptScores;
 use made::Made;
 pub use map::{Focus, Map};
 use map::{MapModel, MapReading};
+pub use outline::Outline;
 pub use packed::Packed;
 pub use placement::GridChoice;
 use scenes::Scenes;
@@ -531,8 +533,7 @@ impl About {
 
 /// The Python package makes rasters of vector files before the engine is given them.
 pub(crate) fn refuse_vectors(name: &str) -> Result<(), InputError> {
-    let ending = Path::new(name).extension().unwrap_or_default().to_ascii_lowercase();
-    if name.contains("://") || !["geojson", "json", "gpkg", "shp", "fgb", "kml", "zip"].iter().any(|it| ending == *it) {
+    if name.contains("://") || !seamline_raster::is_vector(name) {
         return Ok(());
     }
     let fix = "the `seamline` command of the Python package takes those: run `pip install 'seamline[polygons]'`";

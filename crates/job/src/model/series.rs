@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::dates::{DATE, SeriesReading, by_date, check_names};
-use super::map::MapModel;
+use super::map::{MapModel, MapReading};
 use crate::{About, Form, Goal, Ground, Map, Model, Opened, Reading, Settings};
 
 /// In nats. See journal/a-series-is-a-list-of-maps.md.
@@ -130,16 +130,10 @@ impl SeriesModel {
             return invalid("only some dates have a --guide; give one for all dates, or one for each");
         }
         let inputs = series.inputs(first);
-        let is_raster = |input: &str| seamline_raster::is_raster(input) || seamline_raster::is_catalogue(input);
         if let Some(other) = inputs.iter().find(|input| !is_raster(input) && reading.weights.is_none()) {
             return invalid(&format!("{other} is no raster, and each date of a series must be one"));
         }
-        let grid_of = |input: &&str| {
-            let corner = Rect { top: 0, left: 0, height: 1, width: 1 };
-            Ok::<_, InputError>(map.placing()?.describe(input, &|_| Some(corner))?.header)
-        };
-        let has_own_grids = map.crs.is_some() && inputs.iter().all(|input| is_raster(input));
-        let shared = has_own_grids.then(|| Target::around(&side_by_side(&inputs, DESCRIBERS, grid_of)?)).transpose()?;
+        let shared = shared_grid(&inputs, map)?;
         let describe = |&date: &usize| {
             let mut own = Reading { series: SeriesReading::default(), ..reading.clone() };
             own.map.grid_of_series.clone_from(&shared);
@@ -227,6 +221,20 @@ impl SeriesModel {
         let grids = self.maps.iter().zip(filled).map(|(map, grid)| map.with_terms(grid));
         Ok(Opened::Series(grids.collect::<Result<_, _>>()?))
     }
+}
+
+fn is_raster(input: &str) -> bool {
+    seamline_raster::is_raster(input) || seamline_raster::is_catalogue(input)
+}
+
+/// The grid that `--crs` gives all these dates together.
+pub(super) fn shared_grid(inputs: &[&str], map: &MapReading) -> Result<Option<Target>, InputError> {
+    let grid_of = |input: &&str| {
+        let corner = Rect { top: 0, left: 0, height: 1, width: 1 };
+        Ok::<_, InputError>(map.placing()?.describe(input, &|_| Some(corner))?.header)
+    };
+    let has_own_grids = map.crs.is_some() && inputs.iter().all(|input| is_raster(input));
+    has_own_grids.then(|| Target::around(&side_by_side(inputs, DESCRIBERS, grid_of)?)).transpose()
 }
 
 /// Says why two dates cannot be in one series, and what to do about it.

@@ -74,6 +74,16 @@ def test_a_bad_map_is_refused_as_without_a_cluster(calm):
     assert not Path("out.parquet").exists()
 
 
+def test_a_child_that_was_started_for_polygons_reads_the_uploads_of_later_jobs(up, endless):
+    cluster = up(1)
+    outlined(rasters.write("map.tif", codes_of(8), nodata=255), cluster=cluster.folder)
+    # The long job keeps the node's child alive.
+    cluster.follow(*endless, "--patience", 1000, "--priority", "low").advance()
+    Path("pair.uai").write_text("MARKOV\n2\n2 2\n2\n1 0\n2 0 1\n2\n1 3\n4\n2 1 1 2\n")
+    cluster.ask("label", "pair.uai", "--upload", "-o", "labels.npy")
+    assert np.load("labels.npy").tolist() == [1, 1]
+
+
 def test_nodes_outline_only_what_their_user_may_read(folders, tmp_path):
     (root := tmp_path / "root").mkdir()
     cluster = folders().up("--nodes", 1, "--threads", 1, "--allow-write", root, roots=[root])

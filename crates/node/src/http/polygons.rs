@@ -5,7 +5,6 @@ use std::sync::Arc;
 use axum::extract::Extension;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use seamline_job::NoBlobs;
 use seamline_products::Order;
 
 use super::caller::Acting;
@@ -29,7 +28,7 @@ pub(super) async fn outline(
 ) -> Result<impl IntoResponse, Error> {
     let turn = Arc::new(service.quotas.take_painter(service.taker(), order.workspace_bytes(), 1).await);
     let (reader, held) = (service.reader().await?, turn.clone());
-    let subject = Subject::new(Bytes::new(), Arc::new(NoBlobs));
+    let subject = Subject::new(Bytes::new(), Arc::new(service.driver.clone()));
     let work = subject.attend(move |subject| {
         let _turn = held;
         Ok(subject.outline(order, reader)?)

@@ -42,7 +42,7 @@ use messages::{Answer, Json, Request};
 pub(crate) use output::{OutputChild, SILENCE_MAX, has_lately_been_silent};
 pub(crate) use serve::serve;
 use subject::Setback;
-pub(crate) use subject::{Subject, stalled_bytes};
+pub(crate) use subject::{NodeBlobs, Subject, stalled_bytes};
 
 use crate::api::{Error, JobRequest};
 use crate::submission::{Checked, Reader, submission, survey_files};
@@ -269,6 +269,8 @@ impl Confidence for IsolatedConfidence {
 mod tests {
     use super::*;
     use seamline_job::NoBlobs;
+
+    impl NodeBlobs for NoBlobs {}
 
     /// H97.
     #[test]

@@ -13,6 +13,7 @@ use seamline_protocol::Consumption;
 
 use super::child::Child;
 use super::messages::{Answer, News, Request};
+use crate::driver::Driver;
 
 /// A call is poison once it has killed so many children that ran it alone.
 const DEATHS_ALONE: usize = 3;
@@ -54,6 +55,12 @@ fn usual_patience() -> Duration {
     let has_hung = LAST_HANG.lock().unwrap().is_some_and(|then| then.elapsed() < HANG_REMEMBERED);
     if has_hung || STALLED_CALLS.load(Ordering::Relaxed) > 0 { PATIENCE_AFTER_A_STALL } else { PATIENCE }
 }
+
+/// All the blobs that the node can reach. Whichever subject starts the shared child gives it the source of blobs for
+/// every other subject, so no subject may have a lesser source.
+pub(crate) trait NodeBlobs: Blobs {}
+
+impl NodeBlobs for Driver {}
 
 /// A job, or a client's request, on whose behalf input is read.
 pub(crate) struct Subject {
@@ -145,7 +152,7 @@ fn cannot_start(why: impl Display) -> Setback {
 
 impl Subject {
     /// For the job with this spec, whose uploaded input is in `blobs`.
-    pub fn new(spec: Bytes, blobs: Arc<dyn Blobs>) -> Arc<Subject> {
+    pub fn new(spec: Bytes, blobs: Arc<dyn NodeBlobs>) -> Arc<Subject> {
         Arc::new(Subject {
             number: LAST_SUBJECT.fetch_add(1, Ordering::Relaxed),
             spec,

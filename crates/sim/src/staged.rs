@@ -25,6 +25,7 @@ mod sick_disks;
 mod sources;
 mod standstills;
 mod store;
+mod unequal_nodes;
 mod verdicts;
 mod voters;
 

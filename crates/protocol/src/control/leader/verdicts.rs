@@ -16,6 +16,7 @@ use seamline_model::InputError;
 
 use super::jobs::{Job, Jobs, Rewind};
 use super::nodes::Nodes;
+use super::scheduler::{cores_max, fit};
 use crate::api::JobId;
 use crate::job::plan::job_memory;
 use crate::job::view::Place;
@@ -65,14 +66,11 @@ pub fn take_lack_of_runners(cx: &mut Context, nodes: &Nodes, job: &mut Job) {
 /// are then given no work, so their word would never come.
 fn judges_if_the_rest_is_too_small(nodes: &Nodes, job: &Job) -> Option<usize> {
     let plan = job.plan().filter(|_| nodes.view().members.iter().all(|member| member.up))?;
-    let room = |place: &Place| {
-        let memory = job_memory(nodes.profile(*place).memory);
-        if plan.has_room_for_any_shard(memory) { plan.shards_in(memory) } else { 0 }
-    };
+    let room = |place: Place| fit::room_if_idle(&plan, job_memory(nodes.profile(place).memory));
     let rest =
         nodes.up.iter().filter(|(_, peer)| peer.input_error(job.committed.job).is_none_or(|it| !blames_input(it)));
-    let shards = rest.map(|(place, _)| room(place)).fold(0, u64::saturating_add);
-    (shards < u64::from(plan.shards)).then(|| nodes.up.keys().filter(|place| room(place) > 0).count())
+    let rest: Vec<Place> = rest.map(|(&place, _)| place).collect();
+    (!fit::fits(&plan, &rest, cores_max(job), room)).then(|| nodes.up.keys().filter(|&&place| room(place) > 0).count())
 }
 
 fn blames_input(error: &InputError) -> bool {

@@ -12,6 +12,7 @@ mod admission;
 mod balance;
 mod caps;
 mod deal;
+pub mod fit;
 mod placement;
 mod pool;
 mod readiness;
@@ -23,7 +24,7 @@ use std::time::Duration;
 pub use admission::{fewest_nodes, plan};
 pub use balance::{Backlogs, Balancer};
 pub use caps::cores_max;
-use placement::{lack_of_disk, place_job};
+use placement::{lack_of_disk, place_job, present_plan};
 pub use pool::Pool;
 use readiness::is_too_late_for;
 
@@ -186,7 +187,7 @@ impl Scheduler {
         let now = cx.now;
         let is_passing = |job: &Job| !job.is_long() && now < job.running_since + PASSING_MAX;
         let has_disk_soon = lack_of_disk(cx, nodes, jobs, id, is_passing).is_none();
-        if has_disk_soon && has_memory(nodes, jobs, id, is_passing) {
+        if has_disk_soon && has_memory(cx, nodes, jobs, id, is_passing) {
             return Hold::All;
         }
         let priority = |job: &Job| job.claim().map(|claim| claim.priority);
@@ -194,10 +195,10 @@ impl Scheduler {
         let can_resume = |job: &Job| job.plan().is_some_and(|plan| plan.resumable) && !job.committed.has_ended();
         let is_lower = |job: &Job| priority(job) < own && can_resume(job);
         // A paused job keeps its disk, and would take back any memory that is not used at once.
-        if lack_of_disk(cx, nodes, jobs, id, |_| false).is_none() && has_memory(nodes, jobs, id, is_lower) {
+        if lack_of_disk(cx, nodes, jobs, id, |_| false).is_none() && has_memory(cx, nodes, jobs, id, is_lower) {
             for other in self.line(nodes, jobs).into_iter().rev() {
                 let runs = slots(nodes, &jobs[other]).iter().any(|slot| slot.runner.is_some());
-                if runs && is_lower(&jobs[other]) && !has_memory(nodes, jobs, id, |_| false) {
+                if runs && is_lower(&jobs[other]) && !has_memory(cx, nodes, jobs, id, |_| false) {
                     self.pause(cx, nodes, jobs, other, id);
                 }
             }
@@ -205,12 +206,12 @@ impl Scheduler {
             place_job(cx, nodes, jobs, pool, id, false);
             return Hold::None;
         }
-        if has_disk_soon && has_memory(nodes, jobs, id, |job| is_passing(job) || is_lower(job)) {
+        if has_disk_soon && has_memory(cx, nodes, jobs, id, |job| is_passing(job) || is_lower(job)) {
             return Hold::All;
         }
         // To hold others back does not bring a paused job any nearer to its end.
         let will_end = |job: &Job| !matches!(job.state, JobState::Paused(_)) || job.yielded_to.is_some();
-        if has_memory(nodes, jobs, id, will_end) && lack_of_disk(cx, nodes, jobs, id, will_end).is_none() {
+        if has_memory(cx, nodes, jobs, id, will_end) && lack_of_disk(cx, nodes, jobs, id, will_end).is_none() {
             Hold::Long
         } else {
             Hold::None
@@ -230,13 +231,13 @@ impl Scheduler {
 }
 
 /// Whether a job that has no runners could have them, if some others were gone.
-fn has_memory(nodes: &Nodes, jobs: &Jobs, id: JobId, is_gone: impl Fn(&Job) -> bool) -> bool {
+fn has_memory(cx: &Context, nodes: &Nodes, jobs: &Jobs, id: JobId, is_gone: impl Fn(&Job) -> bool) -> bool {
     let job = &jobs[id];
-    let Some(plan) = job.plan().map(|plan| plan.as_placed(has_started(nodes, job))) else { return false };
+    let Some(plan) = present_plan(cx, job).map(|plan| plan.as_placed(has_started(nodes, job))) else { return false };
     let able: Vec<Place> = nodes.up.iter().filter(|(_, peer)| peer.can_run(id)).map(|(&place, _)| place).collect();
     let mut pool = Pool::without(nodes, jobs, is_gone);
     pool.turn_to(id);
-    pool.has_room(&plan, &able, plan.shards as usize)
+    fit::fits(&plan, &able, cores_max(job), |place| pool.room(&plan, place))
 }
 
 fn slots<'a>(nodes: &'a Nodes, job: &Job) -> &'a [Slot] {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seamline_model::Round;
 
-use super::caps::within_cap;
+use super::caps::{Choice, within_cap};
 use crate::control::follower::CROWD;
 use crate::control::leader::jobs::Job;
 use crate::control::leader::nodes::{Nodes, Peer};
@@ -34,7 +34,7 @@ pub fn settled<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> impl Iterator<I
         is_able && peer.view >= Some(peer.reassigned) && !is_spared(cx, nodes, job, place)
     };
     let places = nodes.up.iter().filter(is_settled).map(|(&place, _)| place).collect();
-    let places = within_cap(nodes, job, places, |_| true, |place| nodes.profile(place).threads);
+    let places = within_cap(nodes, job, places, |_| true, Choice::Fewest);
     places.into_iter().map(|place| (place, &nodes.up[&place]))
 }
 

@@ -39,7 +39,7 @@ enum Portion {
 }
 
 /// For each piece that a version shows of an earlier draft, the number of the latest that does.
-type Heirs = HashMap<(DraftId, String), u64>;
+pub(crate) type Heirs = HashMap<(DraftId, String), u64>;
 
 impl Authorship {
     /// `unlogged` says who has written an output before it had a log. It is told whether the file lies at OUT itself.
@@ -157,7 +157,7 @@ impl Log {
     }
 
     /// A version takes over whole folders, but shows only the latest piece of each name.
-    fn heirs(&self) -> io::Result<Heirs> {
+    pub(crate) fn heirs(&self) -> io::Result<Heirs> {
         let mut heirs = Heirs::new();
         for version in self.remaining_versions()? {
             let folders = Vec::from_iter(version.folders.iter().filter(|it| it.area == Area::Pieces));

@@ -4,8 +4,8 @@
 //! it has an *original*: a second copy beside the log, which no index names.
 //!
 //! 1. A version takes over a folder of originals only with its pieces, and only while those are as they were written.
-//! 2. So if a later version has those originals, any edit of the pieces has come since, and is that version's. A restore of
-//!    the earlier one makes its pieces anew from the originals.
+//! 2. So if a later version has those originals, any edit of a piece that it shows has come since, and is that version's. A
+//!    restore of the earlier one makes such pieces anew from the originals, as it does those that are lost.
 //! 3. A folder with an edit is never deleted, as no edited version is.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -34,7 +34,7 @@ type Source = (String, Place, u64);
 /// What a restore can use of a version's folders.
 pub(crate) struct Salvage {
     pub shared: Vec<Folder>,
-    /// The drafts whose pieces were edited as those of a later version.
+    /// The drafts whose pieces cannot be shared, since some are lost, or may have been edited as those of a later version.
     pub spoilt: Vec<DraftId>,
 }
 
@@ -80,7 +80,10 @@ impl Log {
         let has_originals = |it: &&Folder| it.area == Area::Pieces && version.has_folder(Area::Originals, it.draft);
         let pieces = Vec::from_iter(version.folders.iter().filter(has_originals));
         let listed = pieces.iter().zip(self.list(&pieces, Detail::Tags)?);
-        let edited = Vec::from_iter(listed.filter(|(folder, found)| !folder.is_intact(found)).map(|it| it.0.draft));
+        let edited = Vec::from_iter(listed.filter(|(folder, found)| !folder.is_intact(found)));
+        let short = edited.iter().filter(|(folder, found)| files::essential(found).count() < folder.parts);
+        let short = Vec::from_iter(short.map(|(folder, _)| folder.draft));
+        let edited = Vec::from_iter(edited.iter().map(|(folder, _)| folder.draft));
         let mut others = Vec::from_iter(self.tail.spares().map(|it| it.1).chain(&self.tail.current).cloned());
         for commit in self.tail.retained.iter().filter_map(|(_, commit)| commit.filter(|_| !edited.is_empty())) {
             others.extend(self.record(commit)?.and_then(|record| record.state.current));
@@ -88,13 +91,18 @@ impl Log {
         let is_handed_on = |&draft: &DraftId| {
             others.iter().any(|other| other.number > version.number && other.has_folder(Area::Originals, draft))
         };
-        let spoilt = Vec::from_iter(edited.iter().copied().filter(is_handed_on));
+        let spoilt =
+            Vec::from_iter(edited.iter().copied().filter(|draft| short.contains(draft) || is_handed_on(draft)));
         let is_usable = |folder: &&Folder| match folder.area {
             Area::Pieces => !spoilt.contains(&folder.draft),
             Area::Originals => !edited.contains(&folder.draft),
             Area::Extras => true,
         };
         Ok(Salvage { shared: version.folders.iter().filter(is_usable).cloned().collect(), spoilt })
+    }
+
+    fn hash_of(&self, (_, file, size): &Source) -> io::Result<blake3::Hash> {
+        Ok(blake3::Hasher::new().update_reader(self.storage.open(file, *size)?)?.finalize())
     }
 }
 
@@ -134,26 +142,48 @@ impl Parent {
 }
 
 impl Draft {
-    /// Writes a copy of a kept index, in which its own pieces take the place of those of some drafts. It makes them from their originals.
-    pub(crate) fn rebuild(&self, index: &Place, spoilt: &[DraftId]) -> Result<Vec<Part>, OutputError> {
+    /// Writes a copy of the kept index of a version, in which its own pieces take the place of those of some drafts. It makes
+    /// them from their originals, but for those with an edit that is this version's. It says whether there are any such.
+    pub(crate) fn rebuild(
+        &self,
+        index: &Place,
+        version: &Version,
+        spoilt: &[DraftId],
+    ) -> Result<(Vec<Part>, bool), OutputError> {
         let (Log { storage, layout, .. }, failed) = (&self.log, |cause| self.log.failed(cause));
         let text = storage.read(index).map_err(failed)?.and_then(|text| String::from_utf8(text.into()).ok());
         let mut text = text.ok_or_else(|| self.log.unusable(format_args!("{index} is no index of pieces")))?;
-        let mut sources = Vec::new();
+        let (mut sources, mut has_edits, heirs) = (Vec::new(), false, self.log.heirs().map_err(failed)?);
         for &draft in spoilt {
-            let (folder, old) = (layout.folder(Area::Originals, draft), format!(".pieces/{draft}/"));
-            let found = storage.files(&folder, Detail::Sizes).map_err(failed)?;
+            let [originals, pieces] = [Area::Originals, Area::Pieces].map(|area| {
+                let folder = layout.folder(area, draft);
+                let found = storage.files(&folder, Detail::Sizes).map_err(failed)?;
+                Ok::<_, OutputError>(move |name: &str| {
+                    let file = found.get(&format!("/{name}")).filter(|file| file.size > 0)?;
+                    Some((name.to_owned(), folder.join(name), file.size))
+                })
+            });
+            let (original, piece, old) = (originals?, pieces?, format!(".pieces/{draft}/"));
             for name in BTreeSet::from_iter(text.split(&old).skip(1).filter_map(|rest| rest.split(['<', '\n']).next()))
             {
-                let original = found.get(&format!("/{name}")).ok_or_else(|| self.log.lost_pieces(&folder))?;
-                sources.push((name.to_owned(), folder.join(name), original.size));
+                let original =
+                    original(name).ok_or_else(|| self.log.lost_pieces(&layout.folder(Area::Pieces, draft)))?;
+                let is_its_own = heirs.get(&(draft, name.into())).is_none_or(|&heir| heir <= version.number);
+                let differs = |piece: &Source| Ok(self.log.hash_of(piece)? != self.log.hash_of(&original)?);
+                match piece(name).filter(|_| is_its_own) {
+                    Some(piece) if differs(&piece).map_err(failed)? => {
+                        has_edits = true;
+                        sources.push(piece);
+                    }
+                    _ => sources.push(original),
+                }
             }
             text = text.replace(&old, &format!(".pieces/{}/", self.ticket().draft));
         }
         let pieces = self.copy_pieces(&sources, true)?;
         self.make_room_for(&Part::File)?;
         self.put(&Part::File, &mut text.as_bytes(), text.len() as u64)?;
-        Ok(pieces.into_iter().chain([Part::File]).collect())
+        Ok((pieces.into_iter().chain([Part::File]).collect(), has_edits))
     }
 
     fn copy_pieces(&self, sources: &[Source], with_originals: bool) -> Result<Vec<Part>, OutputError> {

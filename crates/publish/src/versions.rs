@@ -105,9 +105,7 @@ impl Log {
         let names =
             if layout.is_mosaic() { unless_denied(storage.entries(&layout.area(Area::Pieces)))? } else { Vec::new() };
         let mut lone = BTreeSet::from_iter(names.iter().filter_map(|name| DraftId::parse(name)));
-        lone.retain(|draft| {
-            listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).all(|it| it.draft != *draft)
-        });
+        lone.retain(|draft| listed.iter().flat_map(|it| &it.version).all(|it| !it.has_folder(Area::Pieces, *draft)));
         if lone.is_empty() {
             return Ok(Vec::new());
         }
@@ -144,13 +142,14 @@ impl Log {
             if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
                 return Err(log.unusable(format_args!("{} holds no whole map", kept.place)));
             }
-            let version = kept.version.clone().unwrap_or_default();
+            let version = log.as_it_was_kept(kept).map_err(|cause| log.failed(cause))?;
             let Author { user, job } = version.author.clone();
             let writer = Writer { user, job, ..Writer::default() };
             drafts.push(Draft::new(log.clone(), Terms { writer, overwrite: true }));
             let found = log.storage.map(&kept.place, Detail::Sizes).map_err(|cause| log.failed(cause))?;
-            log.check_whole(&kept.place, &found)?;
-            sources.push((&kept.place, found, log.salvage(&version).map_err(|cause| log.failed(cause))?, version));
+            let salvage = log.salvage(&version).map_err(|cause| log.failed(cause))?;
+            log.check_whole(&kept.place, &found, &salvage.spoilt)?;
+            sources.push((&kept.place, found, salvage, version));
         }
         Group::claim(drafts.iter_mut().map(|draft| (draft.log.position(), draft)))?;
         let group = Group::new(drafts.iter().cloned());
@@ -162,6 +161,25 @@ impl Log {
             group.commit(&Vec::from_iter(&contents), &|_, _| Ok(()))
         };
         publish().inspect_err(|_| group.abandon())
+    }
+
+    /// A listed version, with the stamps of its kept files if it was found to be as written. In a store they are not those of
+    /// its commit, which is all that a state knows of one that is retained.
+    fn as_it_was_kept(&self, kept: &Listed) -> io::Result<Version> {
+        let version = kept.version.clone().unwrap_or_default();
+        let retained = self.tail.retained.iter().find(|(id, _)| self.layout.kept(id) == kept.place);
+        let Some(&(id, Some(commit))) = retained else { return Ok(version) };
+        for number in commit.. {
+            match self.record(number)?.map(|record| record.state) {
+                Some(state) if state.retained.iter().all(|(other, _)| *other != id) => {
+                    if let Some((_, spare)) = state.spares().find(|(other, _)| *other == id) {
+                        return Ok(spare.clone());
+                    }
+                }
+                _ => break,
+            }
+        }
+        Ok(version)
     }
 
     /// Fills a draft with a version that is kept at `map`, where these files have been `found`.
@@ -181,9 +199,9 @@ impl Log {
             mark: version.mark.clone(),
             ..Contents::default()
         };
-        let mut rebuilt = Vec::new();
+        let (mut rebuilt, mut has_edits) = (Vec::new(), false);
         if !spoilt.is_empty() {
-            rebuilt = draft.rebuild(map, &spoilt)?;
+            (rebuilt, has_edits) = draft.rebuild(map, version, &spoilt)?;
             found.remove("");
         }
         let was_patched = patching::was_patched(&found);
@@ -197,14 +215,14 @@ impl Log {
         let (found, written) = (files::stamps(&found), version.stamps.clone().unwrap_or_default());
         let original = Original {
             place: map.clone(),
-            is_foreign: version.is_foreign || found.map != written.map,
+            is_foreign: version.is_foreign || has_edits || found.map != written.map,
             has_foreign_sidecar: version.has_foreign_sidecar || found.sidecar != written.sidecar,
         };
         Ok(Contents { original: Some(original), ..contents })
     }
 
-    /// Refuses a kept map that has lost any of its files or pieces.
-    fn check_whole(&self, map: &Place, found: &Files) -> Result<(), OutputError> {
+    /// Refuses a kept map that has lost any of its files or pieces, but for those that are `rebuilt`.
+    fn check_whole(&self, map: &Place, found: &Files, rebuilt: &[DraftId]) -> Result<(), OutputError> {
         let Log { storage, layout, tail, .. } = self;
         let failed = |cause| self.failed(cause);
         // Of a Zarr in a store, a few files may have been set aside by themselves.
@@ -220,8 +238,10 @@ impl Log {
             return Err(self.unusable(format_args!("{map} has only {count} of its {all} files; {fix}")));
         }
         let drafts = if layout.is_mosaic() { self.shown_by(map).map_err(failed)? } else { Default::default() };
-        for pieces in
-            drafts.into_iter().filter(|it| it.claim.is_in_log_of(tail.at)).map(|it| layout.folder(Area::Pieces, it))
+        for pieces in drafts
+            .into_iter()
+            .filter(|it| it.claim.is_in_log_of(tail.at) && !rebuilt.contains(it))
+            .map(|it| layout.folder(Area::Pieces, it))
         {
             if !files::has_map(&storage.files(&pieces, Detail::Sizes).map_err(failed)?) {
                 return Err(self.lost_pieces(&pieces));

@@ -61,8 +61,6 @@ enum Phase {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Dormant {
-    /// See [`Origin::recounts`].
-    ceiling_change: i128,
     /// The gap inside it, relative to its bound.
     gap: f32,
     /// Whether it wakes without a call.

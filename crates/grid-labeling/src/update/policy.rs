@@ -73,8 +73,7 @@ impl UpdateSums {
     pub(super) fn of_dormant(tile: TileId, dormant: Dormant, is_called: bool) -> UpdateSums {
         let labeling =
             PartialSums { worst: tile_gap(dormant.gap, tile), steps: dormant.is_in_debt.into(), ..Default::default() };
-        let change = Terms { ceiling: dormant.ceiling_change, ..Terms::default() };
-        UpdateSums { labeling, change, is_called, has_debtors: dormant.is_in_debt, ..UpdateSums::default() }
+        UpdateSums { labeling, is_called, has_debtors: dormant.is_in_debt, ..UpdateSums::default() }
     }
 }
 

@@ -103,17 +103,17 @@ impl Updating {
         let mut record = self.blank_record(tile);
         let Some(old) = self.parent.inheritance(tile)? else { return Ok(record) };
         let Inheritance { cause, proof, .. } = &old;
-        let mut dormant = Dormant { ceiling_change: 0, gap: proof.total(tile).worst.0, is_in_debt: cause.is_in_debt };
+        let dormant = Dormant { gap: proof.total(tile).worst.0, is_in_debt: cause.is_in_debt };
         if self.parent.is_read_first(tile) {
             let survey = self.labeling.solver.survey(tile)?;
-            dormant.ceiling_change = survey.ceiling - proof.terms.ceiling;
             let is_same = match u64::from_le_bytes(proof.input_hash) {
                 0 => proof.pixels == 0 && survey.is_empty,
-                hash => hash == survey.input_hash && (dormant.ceiling_change == 0 || self.policy.origin.recounts),
+                hash => hash == survey.input_hash,
             };
             // A pin may leave the numbers as they were.
-            let is_same =
-                is_same && proof.pinned == PinMask::of(&*self.labeling.grid, self.labeling.tiling().rect(tile))?;
+            let is_same = is_same
+                && survey.ceiling == proof.terms.ceiling
+                && proof.pinned == PinMask::of(&*self.labeling.grid, self.labeling.tiling().rect(tile))?;
             if (cause.is_suspect && !is_same) || (cause.is_outdated && proof.pixels > 0) {
                 self.restore(tile, &mut record, old, survey, None)?;
                 return Ok(record);

@@ -142,6 +142,12 @@ impl Revision {
     fn rects(&self) -> Vec<Rect> {
         self.woken.keys().map(|&tile| self.tiling.rect(tile)).collect()
     }
+
+    /// The tiles whose measures may have changed although their model has not. Trust is no part of that.
+    fn unproved(&self) -> impl Iterator<Item = TileId> {
+        let may_have_data = |&tile: &TileId| self.map.coverage.share(self.tiling.rect(tile)) > 0.0;
+        (self.reach > 0).then(|| self.update.plan.suspects.iter()).into_iter().flatten().filter(may_have_data)
+    }
 }
 
 impl Revising<'_> {
@@ -157,7 +163,7 @@ impl Revising<'_> {
     /// Gives the next version's index what it keeps of the parent's.
     pub fn hand_down(&self, index: &mut Index) {
         if self.revision.update.is_named {
-            index.inherit_versions(&self.index, self.revision.woken.keys().copied());
+            index.inherit_versions(&self.index, self.revision.woken.keys().copied().chain(self.revision.unproved()));
         }
     }
 
@@ -210,6 +216,7 @@ impl Revising<'_> {
             paint((rect, labels), values)
         };
         let near = revision.rects().into_iter().map(|rect| rect.grown(revision.reach, extent));
+        let near = near.chain(revision.unproved().map(|tile| revision.tiling.rect(tile)));
         let rects = if own.is_some() { near.collect() } else { map.output.pieces() };
         let old = PublishedMap::new(map.output.clone(), own.clone())?;
         let mut contents = old.revise(map, Edit { rects: &rects, repaint, threads: revision.threads }, provenance)?;

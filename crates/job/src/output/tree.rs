@@ -123,13 +123,18 @@ impl Entry {
     fn above(corner: Corner, entries: &[Entry], content: &[u8]) -> Entry {
         let (mut fingerprints, mut tally) = (Vec::new(), Some(Tally::default()));
         for entry in entries {
-            for fingerprint in &entry.fingerprints {
-                fingerprints.extend((!fingerprints.contains(fingerprint)).then_some(*fingerprint));
+            for fingerprint in entry.fingerprints() {
+                fingerprints.extend((!fingerprints.contains(&fingerprint)).then_some(fingerprint));
             }
             tally = tally.zip(entry.tally()).map(|(mut sum, own)| (sum.add(&own), sum).1);
         }
         let total = entries.iter().map(|entry| entry.total).fold(Total::default(), Total::merge);
         Entry { corner, hash: hash(content), fingerprints, total, tally: tally.as_ref().map(Tally::encode) }
+    }
+
+    /// Without data its terms are 0 in any units, and no update writes it again.
+    fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
+        self.fingerprints.iter().copied().filter(|_| self.total.pixels > 0)
     }
 
     fn tally(&self) -> Option<Tally> {
@@ -232,7 +237,7 @@ impl Tree {
     }
 
     pub fn fingerprints(&self) -> impl Iterator<Item = Fingerprint> {
-        self.frontier.values().flat_map(|entry| entry.fingerprints.iter().copied())
+        self.frontier.values().flat_map(Entry::fingerprints)
     }
 
     /// That of the whole map, but for some [leaves](Tree::leaves) that have been read.

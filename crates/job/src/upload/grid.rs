@@ -1,9 +1,10 @@
 //! An uploaded grid. Each piece is a square of *cells*, and begins with the place at which each of those ends.
 //!
 //! A cell is compressed by itself. It has its [`Planes`], its [own ones](Grid::own_planes) if those differ,
-//! its [offset](Grid::offset), its [costs](Grid::costs) if the job
+//! the [offset](Grid::offset) of each tile's part of it, its [costs](Grid::costs) if the job
 //! needs them, and its [pins](Grid::pins) and [trust](Grid::trust) if it has any.
 
+use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -46,6 +47,9 @@ pub(super) struct GridCut {
     /// The height and width of a piece, and of a cell.
     piece: u64,
     cell: u64,
+    /// That of the job's tiles, if their seams run through cells.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tile: Option<NonZero<u32>>,
     /// An estimate of the size of all pieces.
     pub bytes: u64,
 }
@@ -54,7 +58,8 @@ pub(super) struct GridCut {
 struct Cell {
     planes: Planes,
     own_planes: Option<Planes>,
-    offset: i128,
+    /// Those of its [parts](GridCut::parts).
+    offsets: Vec<i128>,
     /// Its costs and its pins as they are stored, and then its trust.
     rest: Vec<u8>,
 }
@@ -78,11 +83,13 @@ impl GridCut {
             has_change_costs: false,
             piece: 0,
             cell: 0,
+            tile: u32::try_from(tile).ok().and_then(NonZero::new),
             bytes: 0,
         };
         let (shape, nearest) = (grid.shape(), tile.clamp(32, 256).next_power_of_two());
         let fits = |&side: &u64| side <= nearest && cut.cell_bytes_max(shape, side) <= BLOB_BYTES_MAX as u64;
         cut.cell = CELL_SIDES.into_iter().find(fits)?;
+        cut.tile.take_if(|_| tile.is_multiple_of(cut.cell));
         // Whatever keeps the sample from being read will stop the upload.
         cut.bytes = cut.sampled_bytes(grid).unwrap_or(0);
         // The last blob of each piece is not full.
@@ -134,7 +141,9 @@ impl GridCut {
         let (mut planes, mut content) = (Planes::default(), Vec::new());
         grid.planes(cell, &mut planes)?;
         planes.encode(&mut content);
-        content.extend(grid.offset(cell)?.to_le_bytes());
+        for part in self.parts(cell) {
+            content.extend(grid.offset(part)?.to_le_bytes());
+        }
         if self.has_costs {
             content.extend(seamline_grid_marginals::fine_costs(grid, cell)?.iter().flat_map(|cost| cost.to_le_bytes()));
         }
@@ -181,6 +190,12 @@ impl GridCut {
         rects::parts(rect, self.cell as usize, self.cell as usize)
     }
 
+    /// Those of a cell that lie in each tile. A map's proof keeps each tile's own offset, for its updates.
+    fn parts(&self, cell: Rect) -> impl Iterator<Item = Rect> + use<> {
+        let side = self.tile.map_or(usize::MAX / 2, |tile| tile.get() as usize);
+        rects::parts(cell, side, side)
+    }
+
     /// The bytes of a pixel's costs.
     fn costs_bytes(&self, labels: usize) -> usize {
         usize::from(self.has_costs) * labels * size_of::<f32>()
@@ -196,7 +211,9 @@ impl GridCut {
         let [height, width] = [shape.height, shape.width].map(|length| length.min(side).next_multiple_of(SIDE as u64));
         let planes = self.plane_bytes.saturating_mul(1 + u64::from(self.has_change_costs));
         let pixel = planes.saturating_add((self.costs_bytes(shape.labels) + self.pin_bytes()) as u64 + 2);
-        pixel.saturating_mul(height * width + height * width / 128).saturating_add(CELL_OVERHEAD_BYTES)
+        let parts = self.tile.map_or(0, |tile| (side / u64::from(tile.get()) + 2).pow(2));
+        let overhead = CELL_OVERHEAD_BYTES + 2 * parts * size_of::<i128>() as u64;
+        pixel.saturating_mul(height * width + height * width / 128).saturating_add(overhead)
     }
 }
 
@@ -232,7 +249,9 @@ impl UploadedGrid {
         let mut next = || Planes::decode(&mut rest, self, place, self.isa).ok_or_else(damaged);
         let planes = next()?;
         let own_planes = self.cut.has_change_costs.then(next).transpose()?;
-        let (offset, rest) = rest.split_first_chunk().ok_or_else(damaged)?;
+        let offsets_bytes = self.cut.parts(place).count() * size_of::<i128>();
+        let (offsets, rest) = rest.split_at_checked(offsets_bytes).ok_or_else(damaged)?;
+        let offsets = offsets.as_chunks().0.iter().copied().map(i128::from_le_bytes).collect();
         let pixel_bytes = self.cut.costs_bytes(self.shape().labels) + self.cut.pin_bytes();
         if rest.len() != place.area() * (pixel_bytes + usize::from(self.cut.has_trust)) {
             return Err(damaged());
@@ -240,8 +259,8 @@ impl UploadedGrid {
         if planes.across.iter().chain(&planes.along).any(|&strength| strength > self.cut.strength_max) {
             return Err(self.shelf.invalid("a strength is larger than its description allows"));
         }
-        let bytes = (planes.bytes() + own_planes.as_ref().map_or(0, Planes::bytes) + rest.len()) as u64;
-        Ok((Cell { planes, own_planes, offset: i128::from_le_bytes(*offset), rest: rest.to_vec() }, bytes))
+        let bytes = (planes.bytes() + own_planes.as_ref().map_or(0, Planes::bytes) + offsets_bytes + rest.len()) as u64;
+        Ok((Cell { planes, own_planes, offsets, rest: rest.to_vec() }, bytes))
     }
 
     /// Where a cell lies in its piece.
@@ -283,11 +302,14 @@ impl Grid for UploadedGrid {
         self.cut.score_shift
     }
 
-    /// That of a cell counts as its first pixel's.
+    /// That of a cell's part counts as its first pixel's.
     fn offset(&self, rect: Rect) -> Result<i128, InputError> {
-        let is_a_corner = |part: &Rect| [part.top, part.left].iter().all(|first| first.is_multiple_of(self.cut.cell));
-        let mut cells = self.cut.cells(rect).filter(is_a_corner).flat_map(|part| self.cells(part));
-        cells.try_fold(0i128, |sum, cell| Ok(sum.wrapping_add(cell?.1.offset)))
+        let begins_in = |part: &Rect| Rect { height: 1, width: 1, ..*part }.intersection(rect).is_some();
+        self.cells(rect).try_fold(0i128, |sum, cell| {
+            let (place, cell) = cell?;
+            let own = self.cut.parts(place).zip(&cell.offsets).filter(|(part, _)| begins_in(part));
+            Ok(own.fold(sum, |sum, (_, &offset)| sum.wrapping_add(offset)))
+        })
     }
 
     fn costs_of_words(&self, rect: Rect) -> Result<Option<Vec<f64>>, InputError> {

@@ -1,6 +1,6 @@
 //! Which version of its files each part of a raster has, so that an update can tell where it may have changed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use bytes::Bytes;
 use seamline_model::{Image, InputError, Pixels, Rect};
@@ -78,6 +78,23 @@ impl Stamps {
     pub fn differences<'a>(&'a self, other: &'a Stamps) -> impl Iterator<Item = Rect> + 'a {
         self.missing_in(other).chain(other.missing_in(self)).map(Entry::rect)
     }
+
+    /// Where either has a stamp that the other has nowhere.
+    pub fn unmatched<'a>(&'a self, other: &'a Stamps) -> impl Iterator<Item = Rect> + 'a {
+        [(self, other), (other, self)].into_iter().flat_map(|(own, other)| {
+            let known = HashSet::<_>::from_iter(other.0.iter().map(|entry| entry.stamp));
+            own.0.iter().filter(move |entry| !known.contains(&entry.stamp)).map(Entry::rect)
+        })
+    }
+
+    /// Those of a map which shows a `window` of the raster, and whose pixels depend on all within `reach`. Each also
+    /// covers which of the raster's pixels have come to lie there.
+    pub fn on_map(&self, window: Rect, reach: u64) -> Stamps {
+        Stamps::of_parts(self.iter().filter_map(|(rect, stamp)| {
+            let place = [window.top, window.left, rect.top, rect.left, rect.bottom(), rect.right(), stamp];
+            Some((rects::reached_in(window, rect, reach)?, hash(bytemuck::cast_slice(&place.map(u64::to_le)))))
+        }))
+    }
 }
 
 impl Raster {
@@ -101,6 +118,19 @@ impl Raster {
         }
         let opened = self.opened()?;
         Ok(self.salted(&opened, opened.source.values.stamps(true)?))
+    }
+
+    /// How its files' pixels get onto such a [map](Stamps::on_map), whatever those hold. A file that comes or goes may change
+    /// that anywhere. Compare two by what is [unmatched](Stamps::unmatched), since a stamp covers more as its files grow.
+    pub fn placement(&self, window: Rect, reach: u64) -> Stamps {
+        let ways = self.version.warp.iter().flat_map(|warp| warp.ways());
+        let parts = ways.chain([(self.header.extent(), Stamp::of(&[window.top, window.left]).into())]);
+        Stamps::of_parts(parts.filter_map(|(rect, stamp)| Some((rects::reached_in(window, rect, reach)?, stamp))))
+    }
+
+    /// All its pixels that may change with what its files hold at some of them.
+    pub fn spread(&self, changed: Rect) -> Vec<Rect> {
+        self.version.warp.iter().flat_map(|warp| warp.spread(changed)).chain([changed]).collect()
     }
 
     /// Whether it declares that this value means no data.

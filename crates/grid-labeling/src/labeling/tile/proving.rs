@@ -82,7 +82,7 @@ impl<W: Word> TileSolver<W> {
         (Terms { ceiling: 0, energy, remainder, bound: self.kept_bound(sums.bound) }, sums.local_gap)
     }
 
-    fn is_empty(&self, rect: Rect) -> Result<bool, InputError> {
+    pub(super) fn is_empty(&self, rect: Rect) -> Result<bool, InputError> {
         let mut planes = Planes::default();
         self.grid.planes(rect, &mut planes)?;
         Ok(!planes.scores.holes().contains(&false))

@@ -375,9 +375,13 @@ impl<'a, W: Word> Task<'a, W> {
         let borders = seams.map(|(side, _)| ends.iter().find(|end| end.0 == side).map(border).unwrap_or_default());
         let mut note =
             Note { ceiling: inside.ceiling(), bound: proof.bound, inside: balance, remainder, owed_remainder, ..note };
-        // A tile that has no seam and nothing to gain is never visited again, and its record is that of one without data.
-        if !ends.is_empty() || energy > 0 || balance.gap > 0 {
+        // A tile that has no seam and nothing to gain is never visited again. Without data, its record is that of one
+        // which was skipped.
+        let has_work = !ends.is_empty() || energy > 0 || balance.gap > 0;
+        if has_work || !self.solver.is_empty(self.rect)? {
             note.input_hash = inside.input_hash();
+        }
+        if has_work {
             note.border_bytes =
                 self.note.border_bytes + ends.iter().map(|end| seamline_model::codec::size(&border(end))).sum::<u64>();
             note.pixel_sweeps = self.note.pixel_sweeps + solved.pixel_sweeps;

@@ -202,10 +202,7 @@ impl Warp {
         let mut parts = Vec::new();
         for (number, Layer { raster, lattice, .. }) in self.layers.iter().enumerate() {
             let extent = raster.header.extent();
-            let placed = |patch: &'_ lattice::Patch| {
-                let way = u64::from(Stamp::of(&(number, patch.rect, patch.nodes, patch.reach)));
-                Some((patch.window(patch.shown, extent)?, way))
-            };
+            let placed = |patch: &'_ lattice::Patch| Some((patch.window(patch.shown, extent)?, way(number, patch)));
             let patches = Vec::from_iter(lattice.0.iter().filter_map(|patch| Some((patch, placed(patch)?))));
             for (rect, stamp) in of_layer(raster)?.iter() {
                 seamline_io::pulse::beat();
@@ -216,6 +213,27 @@ impl Warp {
         }
         Ok(Stamps::of_parts(parts))
     }
+
+    /// The [way] of each patch, with the pixels that it shows.
+    pub fn ways(&self) -> impl Iterator<Item = (Rect, u64)> {
+        let layers = self.layers.iter().enumerate();
+        layers.flat_map(|(number, layer)| layer.lattice.0.iter().map(move |patch| (patch.shown, way(number, patch))))
+    }
+
+    /// The pixels that take in any of the same pixels of a layer as these do.
+    pub fn spread(&self, rect: Rect) -> impl Iterator<Item = Rect> {
+        self.layers.iter().flat_map(move |Layer { raster, lattice, .. }| {
+            let patches = || lattice.0.iter();
+            let windows =
+                patches().filter_map(move |patch| patch.window(patch.rect.intersection(rect)?, raster.header.extent()));
+            windows.flat_map(move |window| patches().filter_map(move |patch| patch.showing(window)))
+        })
+    }
+}
+
+/// Stands for all but its files that decides what a patch of the layer with this number adds to the map.
+fn way(number: usize, patch: &lattice::Patch) -> u64 {
+    Stamp::of(&(number, patch.rect, patch.nodes, patch.reach)).into()
 }
 
 impl Raster {

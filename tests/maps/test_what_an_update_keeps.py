@@ -1,0 +1,78 @@
+"""An update keeps what it can prove unchanged, and nothing else."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+
+import jobs
+import rasters
+
+pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore")]
+ALONE = *rasters.LOGITS, "--threads", 2
+
+
+def logits(seed, height, width):
+    return rasters.speckled(seed, height, width, 3)[1]
+
+
+def strip(name, width, chunk, dtype="f4", fill=np.nan, **options):
+    about = {"dtype": dtype, "fill_value": fill, "dimension_names": ["band", "y", "x"]}
+    return zarr.create_array(name, shape=(3, 40, width), chunks=(3, 40, chunk), **about, **options)
+
+
+@pytest.mark.parametrize("tile", [20, 100, 128])
+def test_where_a_change_is_left_out_the_figures_are_those_of_the_old_input(tile):
+    scores = strip("scores.zarr", 3000, 100)
+    scores[:] = logits(1, 40, 3000)
+    command = "label", "scores.zarr", *ALONE, "--tile", tile, "-o", "map.tif"
+    first = rasters.run(*command)
+    scores[:, :, 2500:2600] = 3 * logits(2, 40, 100)
+    named = rasters.run(*command, "--update", "--changed", "pins")
+    assert named["update"]["changed_tiles"] == 0 and named["score"] == pytest.approx(first["score"], abs=0.1)
+
+
+def test_a_map_with_an_empty_piece_is_solved_again_only_once_after_a_change_of_type():
+    values = 3 * logits(1, 40, 500)
+    strip("whole.zarr", 3000, 256, "i1", -128, attributes={"_FillValue": -128})[:, :, 2500:] = np.rint(values)
+    strip("floats.zarr", 3000, 256)[:, :, 2500:] = values
+    settings = "--scores", "logits", "--smoothing", 3, "--threads", 2, "--tile", 64, "-o", "map.vrt"
+    rasters.run("label", "whole.zarr", *settings)
+    updates = [rasters.run("label", "floats.zarr", *settings, "--update")["update"] for _ in range(2)]
+    assert [update["changed_tiles"] for update in updates] == [8, 0]
+
+
+def test_an_island_of_one_class_has_changed_only_if_it_has():
+    def label(height, *options):
+        scores = np.full((3, 64, 256), np.nan, np.float32)
+        scores[:, 10:40, 10:40] = np.float32([0, 0, height])[:, None, None]
+        rasters.write("scores.tif", scores, nodata=np.nan, photometric="minisblack")
+        return rasters.run("label", "scores.tif", *ALONE, "--tile", 64, "-o", "map.tif", *options)
+
+    label(5)
+    assert [label(height, "--update")["update"]["changed_tiles"] for height in (5, 6, 6)] == [0, 1, 0]
+
+
+@pytest.mark.parametrize("part", [("--aoi", "area.tif"), ("--window", "0,0,200x500")])
+def test_the_confidence_and_the_trust_follow_a_change_just_outside_the_map(part):
+    def write(name, bands):
+        rasters.write(name, bands, photometric="minisblack")
+
+    def label(name, *update):
+        outputs = "-o", f"{name}.tif", "--confidence", f"{name}-sure.tif", "--trust-map", f"{name}-trust.tif"
+        rasters.run("label", "image.tif", "--weights=w.json", *part, "--trust-input", "--tile=128", *outputs, *update)
+        return [rasters.read(path) for path in outputs[1::2]]
+
+    Path("scenes/one").mkdir(parents=True)
+    truth, features = rasters.speckled(0, 200, 200, 3)
+    write("scenes/one/features.tif", features), write("scenes/one/annotations.tif", truth)
+    jobs.succeed("learn", "scenes", "--labels", 3, "--threads", 2, "--max-rounds", 10, "-o", "w.json")
+    write("image.tif", image := logits(1, 200, 900)), write("area.tif", np.ones((200, 500), np.uint8))
+    trust_before = label("map")[2]
+    image[:, :, 560:] = 30 * image[:, :, 560:] + 100
+    write("image.tif", image)
+    (labels, *measures), (fresh_labels, *expected) = label("map", "--update"), label("fresh")
+    assert np.nanmax(abs(expected[1] - trust_before)) > 0.5
+    for found, fresh in zip(measures, expected, strict=True):
+        assert np.nanmax(abs(found - fresh)[labels == fresh_labels]) <= 0.0004

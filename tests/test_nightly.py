@@ -290,7 +290,7 @@ def test_the_places_to_review_are_those_with_most_doubts_and_changes(tmp_path):
     about, _, shapes, fields = pyogrio.raw.read(tmp_path / "review.geojson")
     assert about["crs"] == "EPSG:32617" and shapely.from_wkb(shapes[1]).bounds == (502_048, 3_999_700, 502_100, 3_999_744)
     assert np.transpose(fields).tolist() == [[1, 0, 256, 200, 0], [2, 256, 2048, 0, 100]]
-    assert Review.of(tmp_path / "labels.tif", tmp_path / "confidence.tif", tmp_path / "other.tif").changes(5) is None
+    assert Review.of(tmp_path / "labels.tif", tmp_path / "confidence.tif", tmp_path / "other.tif").changes(5)["pixels"] == 10
 
 
 def test_two_nights_do_not_overlap(team):

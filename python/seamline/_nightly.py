@@ -16,24 +16,21 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Sequence
-from dataclasses import dataclass
 from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
 from ._errors import Error
 from ._ground import library
+from ._held_out import HeldOut
+from ._maps import Map
+from ._night_flags import EXTENT, GUIDE, Flags, taken, words_of
 from ._review import Review
 
 Report = dict[str, Any]
 Options = argparse.Namespace
 
-RASTER_ENDINGS = (".tif", ".vrt", ".zarr")
-VECTOR_ENDINGS = (".geojson", ".gpkg", ".shp", ".fgb", ".json", ".kml", ".csv", ".zip")
-# Held-out polygons are labeled with so many pixels of their surroundings.
-MARGIN = 64
-# A night has the time, and learning that ends at its limit is not published.
-LEARNING_ROUNDS = 600
+FORMATS = ("tif", "vrt", "zarr")
 # The report names so many of the places that have changed most.
 CHANGED_PLACES = 20
 
@@ -46,23 +43,12 @@ class DoesNotFit(FellShort):
     """A command has refused its input."""
 
 
-@dataclass
-class Scene:
-    name: str
-    features: Path
-    annotations: Path
-    guide: Path | None
-    flags: tuple[object, ...] = ()
-
-
 def parse_arguments(parser: argparse.ArgumentParser, words: Sequence[str]) -> Options:
     parser.add_argument("nights", type=Path, metavar="NIGHTS", help="the folder that keeps every night's results")
     parser.add_argument(
         "--train", required=True, help="the annotated scenes to learn from, or one file of annotations on the mosaic"
     )
-    parser.add_argument(
-        "--held-out", required=True, type=Path, help="other such scenes or annotations, to compare the weights on"
-    )
+    parser.add_argument("--held-out", required=True, help="other such scenes or annotations, to compare the weights on")
     parser.add_argument("--mosaic", required=True, help="the features to label")
     parser.add_argument("--legend", required=True, help="the classes, as a LEGEND.json")
     parser.add_argument("--guide", help="the mosaic's guide image, if the scenes have guides")
@@ -71,7 +57,7 @@ def parse_arguments(parser: argparse.ArgumentParser, words: Sequence[str]) -> Op
     parser.add_argument(
         "--scores", choices=["logits", "probabilities"], help="what the features are, if a network made them"
     )
-    parser.add_argument("--format", choices=["tif", "vrt", "zarr"], default="tif", help="of the map (default: tif)")
+    parser.add_argument("--format", choices=FORMATS, default="tif", help="of the map (default: tif)")
     # These two are off by default, since a fair limit depends on the data. Set them once you know a usual night's
     # figures, so that a bad one is not published. See journal/the-nightly-run-and-the-first-screen.md and
     # journal/a-night-builds-on-the-last.md.
@@ -96,18 +82,7 @@ def parse_arguments(parser: argparse.ArgumentParser, words: Sequence[str]) -> Op
     parser.add_argument("--learn-flags", type=shlex.split, default=[], help="more flags for `seamline learn`")
     parser.add_argument("--label-flags", type=shlex.split, default=[], help="more flags for labeling the mosaic")
     options = parser.parse_args(words)
-    # The network is compared with however --scores reaches `seamline learn`.
-    within = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
-    within.add_argument("--scores", default=options.scores)
-    found, options.learn_flags = within.parse_known_args(options.learn_flags)
-    options.scores = found.scores
-    if not any(word.startswith("--max-rounds") for word in options.learn_flags):
-        options.learn_flags += ["--max-rounds", str(LEARNING_ROUNDS)]
-    # The review reads the confidence wherever it is written.
-    within = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
-    within.add_argument("--confidence", type=Path)
-    found, options.label_flags = within.parse_known_args(options.label_flags)
-    options.confidence = found.confidence
+    options.flags = Flags.of(options)
     return options
 
 
@@ -120,11 +95,6 @@ def share(text: str) -> float:
 def flag(name: str, value: object) -> list[object]:
     """The words of a flag, or none if it has no value."""
     return [name, value] if value else []
-
-
-def reading(options: Options) -> list[object]:
-    """The flags that say what the features and the classes are."""
-    return ["--legend", options.legend, *flag("--scores", options.scores)]
 
 
 def seamline(options: Options, *words: object) -> Report:
@@ -147,49 +117,50 @@ def converge(options: Options, *words: object) -> Report:
     return done
 
 
-def find_raster(folder: Path, name: str) -> Path | None:
-    paths = [folder / (name + ending) for ending in RASTER_ENDINGS]
-    return next((path for path in paths if path.exists()), None)
-
-
-def find_scenes(folder: Path) -> list[Scene]:
-    """Each NAME/features.tif, with its annotations and perhaps a guide."""
-    scenes = []
-    for path in sorted(filter(Path.is_dir, folder.glob("*"))):
-        features = find_raster(path, "features")
-        annotations = find_raster(path, "annotations")
-        if not features or not annotations:
-            raise FellShort(f"the held-out scene {path} needs features.tif and annotations.tif")
-        if polygons := next((file for file in path.glob("annotations.*") if file.suffix in VECTOR_ENDINGS), None):
-            raise FellShort(f"{polygons} and {annotations.name} both hold annotations; move the polygons away")
-        scenes.append(Scene(path.name, features, annotations, find_raster(path, "guide")))
-    if not scenes:
-        raise FellShort(f"there are no held-out scenes in {folder}")
-    return scenes
-
-
-def held_out(options: Options) -> list[Scene]:
-    """The scenes to compare the weights on. Of a mosaic, only the surroundings of held-out polygons are labeled."""
-    if not options.held_out.is_file():
-        return find_scenes(options.held_out)
-    around = () if options.held_out.suffix in RASTER_ENDINGS else ("--aoi", options.held_out, "--aoi-margin", MARGIN)
-    return [Scene("mosaic", options.mosaic, options.held_out, options.guide, around)]
-
-
-def evaluate(weights: Path | None, scenes: list[Scene], maps: Path, options: Options) -> Report:
-    """Labels the held-out scenes into the folder `maps`, and scores them all together.
+def try_out(weights: Path | None, held: HeldOut, maps: Path, options: Options) -> Report:
+    """Labels the held-out ground into the folder `maps`, as the night's map would be, and scores it all together.
 
     Without weights, each pixel gets the network's best class.
     """
     maps.mkdir()
-    pairs = []
-    for scene in scenes:
-        labels = maps / f"{scene.name}.tif"
-        model: list[object] = ["--weights", weights, *flag("--guide", scene.guide)] if weights else ["--smoothing", 0]
-        model += {"--trust-input"} & set(options.label_flags)
-        converge(options, "label", scene.features, *model, *reading(options), *scene.flags, "-o", labels)
-        pairs += [labels, scene.annotations]
-    return seamline(options, "evaluate", *pairs, "--legend", options.legend, *options.vector_flags)
+    pairs: list[object] = []
+    for scene in held.scenes:
+        labels, reading = maps / f"{scene.name}.tif", scene.reading
+        model = ["--weights", weights, "--legend", options.legend, *held.labeling]
+        if not weights:
+            reading = {name: value for name, value in reading.items() if name not in GUIDE}
+            model = ["--smoothing", 0, "--legend", legend_without_rules(maps.with_name("learned.json"))]
+            model += options.flags.trust
+        converge(options, "label", scene.features, *model, *words_of(reading), "-o", labels)
+        pairs += [labels, scene.truth]
+    return seamline(options, "evaluate", *pairs, *held.scoring)
+
+
+def score_the_map(labels: Path, held: HeldOut, options: Options, report: Report) -> None:
+    """Puts the scores of the night's map in the place of its trial's, if held-out annotations lie on it."""
+    scores, kept = report["held_out"], report["kept"]
+    maps = {name: labels.with_name(f"held-out-{name}") / "mosaic.tif" for name in scores}
+    if not taken(options.flags.labeling, EXTENT)[0]:
+        scores[kept] = seamline(options, "evaluate", labels, held.scenes[0].truth, *held.scoring)
+    elif held.within(labels, maps[kept], options.legend, truth := labels.with_name("held-out.tif")):
+        # A window has a smaller grid than the trials.
+        grid = flag("--like", Map(labels).ground.is_placed and truth)
+        for name, source in (maps | {kept: labels}).items():
+            scores[name] = seamline(options, "evaluate", source, truth, "--legend", options.legend, *grid)
+    else:
+        print("no held-out annotation lies in the map's area, so the trial of its weights is judged")
+        return
+    report["judged"] = "map"
+    print(f"the map has {measures(scores[kept])}")
+
+
+def check_scores(options: Options, report: Report) -> None:
+    ours, network = report["held_out"][report["kept"]], report["held_out"].get("network")
+    if network and loses(ours, network):
+        figures = f"it has {measures(network)}, against {measures(ours)}"
+        raise FellShort(f"the network alone does better on the held-out annotations: {figures}")
+    if ours["mean_iou"] < options.min_iou:
+        raise FellShort(f"the mean IoU is {ours['mean_iou']:.4f}, and --min-iou is {options.min_iou}")
 
 
 def legend_without_rules(weights: Path) -> Path:
@@ -238,7 +209,8 @@ def measures(scores: Report) -> str:
 
 def run_night(tonight: Path, current: Path, options: Options, report: Report) -> None:
     """Every step but the publishing. Each adds to the report, so that a failed night shows how far it got."""
-    scenes = held_out(options)
+    flags: Flags = options.flags
+    held = HeldOut.find(options.held_out, options.mosaic, flags, tonight / "held-out-scenes")
     candidates = {"previous": current / "weights.json", "learned": tonight / "learned.json"}
 
     # Last night's weights are scored afresh, since the held-out scenes may have changed.
@@ -247,17 +219,12 @@ def run_night(tonight: Path, current: Path, options: Options, report: Report) ->
     refusal = None
     if current.exists():
         try:
-            scores["previous"] = evaluate(candidates["previous"], scenes, tonight / "held-out-previous", options)
+            scores["previous"] = try_out(candidates["previous"], held, tonight / "held-out-previous", options)
         except DoesNotFit as reason:
             refusal = reason
 
     start = ["--weights", candidates["previous"]] if "previous" in scores and not options.afresh else []
-    train = (
-        [options.mosaic, "--annotations", options.train, *flag("--guide", options.guide)]
-        if Path(options.train).is_file()
-        else [options.train]
-    )
-    learn = ["learn", *train, *options.vector_flags, *reading(options), *start, *options.learn_flags]
+    learn = ["learn", *flags.learning, "--legend", options.legend, *start]
     report["learn"] = converge(options, *learn, "-o", candidates["learned"])
 
     # Only other classes or other bands excuse tonight's weights from the comparison.
@@ -270,7 +237,7 @@ def run_night(tonight: Path, current: Path, options: Options, report: Report) ->
         report["previous_do_not_fit"] = "last night's weights are for other classes or other bands"
         print(report["previous_do_not_fit"])
     try:
-        scores["learned"] = evaluate(candidates["learned"], scenes, tonight / "held-out-learned", options)
+        scores["learned"] = try_out(candidates["learned"], held, tonight / "held-out-learned", options)
     except DoesNotFit as reason:
         # Weights that refuse scenes which last night's can label have lost the comparison.
         if "previous" not in scores:
@@ -281,36 +248,40 @@ def run_night(tonight: Path, current: Path, options: Options, report: Report) ->
         print(f"the {name} weights have {measures(scores[name])}")
 
     eligible = list(scores)
-    if options.scores:
-        plain = argparse.Namespace(**vars(options) | {"legend": legend_without_rules(candidates["learned"])})
-        network = scores["network"] = evaluate(None, scenes, tonight / "held-out-network", plain)
+    if "--scores" in flags.mosaic:
+        network = scores["network"] = try_out(None, held, tonight / "held-out-network", options)
         print(f"the network alone has {measures(network)}")
-        eligible = [name for name in eligible if not loses(scores[name], network)]
-        if not eligible:
-            raise FellShort("the network alone does better on the held-out scenes than any weights")
+        eligible = [name for name in eligible if not loses(scores[name], network)] or eligible
 
     # `max` returns the first of equals, so a tie keeps last night's weights.
     kept = report["kept"] = max(eligible, key=lambda name: scores[name]["mean_iou"])
-    if scores[kept]["mean_iou"] < options.min_iou:
-        raise FellShort(f"the best mean IoU is {scores[kept]['mean_iou']:.4f}, and --min-iou is {options.min_iou}")
+    report["judged"] = "trial"
+    if not held.is_on_the_mosaic:
+        check_scores(options, report)
     weights = shutil.copyfile(candidates[kept], tonight / "weights.json")
 
-    model = ["--weights", weights, *reading(options)]
-    label = ["label", options.mosaic, *model, *flag("--guide", options.guide), *options.label_flags]
-    labels, confidence = (
-        tonight / f"map.{options.format}",
-        options.confidence or tonight / f"confidence.{options.format}",
-    )
-    report["label"] = converge(options, *label, "-o", labels, "--confidence", confidence)
-    compare(Review.of(labels, confidence, find_raster(current, "map")), tonight, options, report)
+    model = ["--weights", weights, "--legend", options.legend, *words_of(flags.mosaic), *flags.labeling]
+    labels = tonight / f"map.{options.format}"
+    confidence = flags.confidence or tonight / f"confidence.{options.format}"
+    report["label"] = converge(options, "label", options.mosaic, *model, "-o", labels, "--confidence", confidence)
+    if held.is_on_the_mosaic:
+        score_the_map(labels, held, options, report)
+        check_scores(options, report)
+    compare(Review.of(labels, confidence, map_in(current)), tonight, current, options, report)
 
 
-def compare(review: Review, tonight: Path, options: Options, report: Report) -> None:
-    """Lists the places to review, and refuses a map that has changed too much."""
+def map_in(night: Path) -> Path | None:
+    return next((path for ending in FORMATS if (path := night / f"map.{ending}").exists()), None)
+
+
+def compare(review: Review, tonight: Path, current: Path, options: Options, report: Report) -> None:
+    """Lists the places to review, and refuses a map that has changed too much, or may have."""
     (tonight / "review.geojson").write_text(json.dumps(review.layer(review.doubts(max(options.review, 0)))))
     changes = report["changes"] = review.changes(CHANGED_PLACES)
     if changes is None:
-        print("there is no earlier map on this grid to compare with")
+        print(said := f"there is no earlier map to compare with: {review.obstacle or f'{current} has none'}")
+        if options.max_change < 1 and os.path.lexists(current):
+            raise FellShort(f"{said}. So --max-change cannot be kept; look at the map, and run one night without it")
         return
     print(said := f"{changes['pixels']:,} labels have changed, which is {changes['share']:.3%}")
     if changes["share"] > options.max_change:
@@ -353,7 +324,7 @@ def run(parser: argparse.ArgumentParser, words: Sequence[str], program: Sequence
         report: Report = {}
         try:
             run_night(tonight, current, options, report)
-        except FellShort as reason:
+        except Error as reason:
             report["fell_short"] = str(reason)
             raise FellShort(f"{reason}. Nothing was published; see {tonight / 'report.json'}") from None
         finally:

@@ -9,8 +9,10 @@ from typing import Any
 import numpy as np
 
 from . import _native
+from ._changes import Earlier
 from ._chunks import Array, Window, windows
-from ._maps import NO_DATA, WINDOW_SIDE, Map
+from ._errors import BadInput
+from ._maps import WINDOW_SIDE, Map
 
 # A place is a square of this side, which fills about a screen.
 SIDE = 256
@@ -21,38 +23,46 @@ class Review:
     """Sums for each place of a map, as `[row][column]`."""
 
     source: Map
-    labeled: Array
-    """Its pixels that have a label."""
     doubt: Array
     """The sum of 1 less the confidence, which is about the number of wrong labels to expect."""
     changed: Array | None
-    """Its pixels that have another label than in the earlier map, if there is one on the same grid."""
+    """Its pixels that have another class than in the earlier map, if that could be compared."""
+    compared: int = 0
+    """The labels on all the ground that the earlier map reaches."""
+    beyond: int = 0
+    """The earlier labels that are gone since the map no longer reaches their ground."""
+    obstacle: str | None = None
+    """Why an earlier map could not be compared."""
 
     @staticmethod
-    def of(labels: Path, confidence: Path, earlier: Path | None) -> Review:
+    def of(labels: Path, confidence: str | Path, earlier: Path | None) -> Review:
         """Reads each of the three once, a window at a time."""
         source, sureness = Map(labels), _native.Reader(str(confidence))
-        before = Map(earlier) if earlier else None
-        if before and grid_of(before) != grid_of(source):
-            before = None
         height, width = source.ground.height, source.ground.width
-        labeled, doubt, changed = (np.zeros((-(-height // SIDE), -(-width // SIDE)), kind) for kind in "ifi")
+        doubt, changed = (np.zeros((-(-height // SIDE), -(-width // SIDE)), kind) for kind in "fi")
+        review, before = Review(source, doubt, None), None
+        try:
+            before = Earlier(earlier, source) if earlier else None
+        except BadInput as why:
+            review.obstacle = str(why)
         for part in windows(height, width, WINDOW_SIDE, WINDOW_SIDE):
-            codes = source.read(part, once=True)
-            add(labeled, part, codes != NO_DATA)
             values, flags = sureness.read(part.top, part.left, part.height, part.width, True)
             doubts = np.where(np.frombuffer(flags, bool), 1 - np.frombuffer(values, np.float32), 0)
-            add(doubt, part, doubts.reshape(codes.shape))
+            add(doubt, part, doubts.reshape(part.height, part.width))
             if before:
-                add(changed, part, codes != before.read(part, once=True))
-        return Review(source, labeled, doubt, changed if before else None)
+                is_changed, compared = before.compare(part, source.read(part, once=True))
+                add(changed, part, is_changed)
+                review.compared += compared
+        if before:
+            review.changed, review.beyond = changed, before.pixels_beyond()
+        return review
 
     def changes(self, count: int) -> dict[str, Any] | None:
         """How many labels have changed, and so many of the places that have most of them."""
         if self.changed is None:
             return None
-        pixels = int(self.changed.sum(dtype=np.int64))
-        share = pixels / max(int(self.labeled.sum(dtype=np.int64)), pixels, 1)
+        pixels = int(self.changed.sum(dtype=np.int64)) + self.beyond
+        share = pixels / max(self.compared + self.beyond, pixels, 1)
         return {"pixels": pixels, "share": share, "places": self.places(self.changed, count)}
 
     def doubts(self, count: int) -> list[dict[str, Any]]:
@@ -88,11 +98,6 @@ class Review:
         crs = self.source.ground.crs
         named = {"crs": {"type": "name", "properties": {"name": crs}}} if crs else {}
         return {"type": "FeatureCollection", **named, "features": features}
-
-
-def grid_of(labels: Map) -> tuple[Any, ...]:
-    ground = labels.ground
-    return ground.height, ground.width, ground.crs, ground.transform
 
 
 def add(sums: Array, part: Window, values: Array) -> None:

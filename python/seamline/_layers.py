@@ -36,6 +36,8 @@ SIDECARS = {
 }
 # QGIS keeps its styles and projects in a GeoPackage under these names.
 TABLES_OF_QGIS = ("layer_styles", "qgis_projects")
+# pyogrio takes this for a Shapefile that states none. Any stated one is converted to UTF-8 by GDAL.
+UNSTATED_ENCODING = "ISO-8859-1"
 HOW_TO_CONVERT = "give a GeoJSON file or a GeoPackage, which ogr2ogr makes of any vector file"
 
 
@@ -162,6 +164,8 @@ def layer_in(path: Path, name: str, layer: str | None) -> Layer:
         why = str(error).replace(str(path.with_suffix("")), os.path.splitext(name)[0])
         raise BadInput(f"{name} cannot be read: {why}; {HOW_TO_CONVERT}") from None
     heads, crs = [str(head) for head in about["fields"]], about["crs"]
+    if about["encoding"] == UNSTATED_ENCODING:
+        heads, columns = in_utf8_if_valid(heads, list(columns))
     if not crs and path.with_suffix(".prj").exists() and path.with_suffix(".prj").read_bytes().strip():
         raise BadInput(f"the .prj beside {name} holds no CRS; mend it, or remove it")
     if geometries is None:
@@ -172,3 +176,16 @@ def layer_in(path: Path, name: str, layer: str | None) -> Layer:
         shapes = shapely.from_wkb(geometries, on_invalid="ignore")
     is_crs_chosen = crs not in ("EPSG:4326", "EPSG:4979") or path.suffix not in JSON_ENDINGS
     return Layer(name, shapes, crs, ids, heads, list(columns), is_crs_chosen=is_crs_chosen)
+
+
+def in_utf8_if_valid(heads: list[str], columns: list[Array]) -> tuple[list[str], list[Array]]:
+    """Texts that were read as Latin-1, as UTF-8 if they all are valid in that. Real words in Latin-1 hardly ever are."""
+
+    def recoded(cell: object) -> object:
+        return cell.encode(UNSTATED_ENCODING).decode() if isinstance(cell, str) else cell
+
+    try:
+        texts = [np.frompyfunc(recoded, 1, 1)(column) if column.dtype == object else column for column in columns]
+        return [str(recoded(head)) for head in heads], texts
+    except UnicodeError:
+        return heads, columns

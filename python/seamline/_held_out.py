@@ -86,8 +86,11 @@ class HeldOut:
 
         Those are where the map has no label although its trial has one, which was made without such limits.
         """
-        tried = Map(trial)
-        truth, made = (on_grid_of(source, tried) for source in (Map(self.scenes[0].truth, legend), Map(labels)))
+        tried, made = Map(trial), Map(labels)
+        if not made.ground.is_placed and made.reader.shape != tried.reader.shape:
+            # Without a georeference, nothing can be laid on a window.
+            return False
+        truth, made = on_grid_of(Map(self.scenes[0].truth, legend), tried), on_grid_of(made, tried)
         found = []
 
         def parts() -> Iterator[tuple[Window, Array]]:

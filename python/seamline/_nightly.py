@@ -148,7 +148,7 @@ def score_the_map(labels: Path, held: HeldOut, options: Options, report: Report)
         for name, source in (maps | {kept: labels}).items():
             scores[name] = seamline(options, "evaluate", source, truth, "--legend", options.legend, *grid)
     else:
-        print("no held-out annotation lies in the map's area, so the trial of its weights is judged")
+        print("no held-out annotation can be laid on the map's area, so the trial of its weights is judged")
         return
     report["judged"] = "map"
     print(f"the map has {measures(scores[kept])}")

@@ -15,7 +15,7 @@ Rules that infer an input's meaning from its values, its strides or Dask's graph
 | Z13: a band of another file replaces one of a whole file | A file with one band edited in place, or its softmax | A limit | |
 | Q5: `astype` drops a file's mask | `open_rasterio(path).astype("f4")` of any file without a mask | A limit | |
 | N55: a Dataset has its store's order | A Dataset that was built from scikit-learn's sorted `classes_`. The map names its classes rightly in either case | A limit | |
-| V12: a box of whole degrees on a bare array | A box of pixels in a chip, which the manual describes | A limit | |
+| V12: a box of whole degrees on a bare array | A box of pixels in a chip, which the manual describes | At first a limit. Since 0.7.0 it states `--trust-input`, as only a box in the first 90 rows is in doubt | The test for whole and half numbers |
 
 ## What we expected, and did not do
 The review of the design expected `_ancestry.py`, `_stale.py` and `_sources.py` to go whole. Most of them stays, because no declaration replaces it.
@@ -24,6 +24,8 @@ The review of the design expected `_ancestry.py`, `_stale.py` and `_sources.py` 
 - **The mask under Dask.** Its search refuses a true mistake. Deleting it would bring a wrong answer back, and no ordinary input would gain.
 - **Names.** To let `long_name` name no class would end Z13. But a file and its xarray would then give maps with different names.
 - **One band of bytes.** To demand a scale always would end X501 and Z14. But a probability as a byte is the commonest form of two classes. So Z14 stays open: a huge band whose sample misses the class must state its scale.
+
+For 0.7.0 we tried the declaration for N55 again: any Dataset of named scores needed a legend with those names. That refused 30 sound cases in ten of our own tests, nearly all of them Datasets that were typed in a chosen order. The mistake moves only the codes, and each pixel keeps its class by name. So it was not kept.
 
 These guesses are frozen. A new mistake of their kind gets a declaration or a line among the limits, and no closer guess.
 

@@ -155,9 +155,8 @@ class Ground:
         shapely, theirs = library("shapely"), library("pyproj").CRS(crs)
         if theirs.is_engineering or theirs.name.startswith("Undefined"):
             return
-        points = shapely.get_coordinates(shapes)
-        look_like_degrees = (abs(points) <= (360, 90)).all() and (points % 0.5).any()
-        if is_crs_chosen or look_like_degrees:
+        # A plain GeoJSON file claims degrees, which only numbers beyond their range disprove.
+        if is_crs_chosen or (abs(shapely.get_coordinates(shapes)) <= (360, 90)).all():
             fix = "give a file or an xarray that has one, or if it is drawn in pixels, say trust_input=True"
             raise BadInput(f"{name} is in {theirs.name}, and {self.name} has no georeference; {fix}")
 

@@ -79,11 +79,16 @@ def test_degrees_are_not_taken_for_pixels(role, ending):
 
 
 @pytest.mark.parametrize(
-    "name, crs, is_trusted", [("a.geojson", None, False), ("a.gpkg", None, False), ("a.gpkg", "EPSG:4326", True)]
+    "name, crs, is_trusted", [("a.geojson", None, True), ("a.gpkg", None, False), ("a.gpkg", "EPSG:4326", True)]
 )
 def test_a_layer_in_pixels_lies_on_a_bare_array(name, crs, is_trusted):
     pins = draw(name, shapely.box(10, 5, 150, 30), crs)
     assert (seamline.label(LOGITS, scores="logits", pins=pins, trust_input=is_trusted).labels[5:30, 10:150] == 1).all()
+
+
+def test_so_does_plain_geojson_that_cannot_be_in_degrees():
+    pins = draw("a.geojson", shapely.box(10, 5, 150, 95), None)
+    assert (seamline.label(LOGITS, scores="logits", pins=pins).labels[5:95, 10:150] == 1).all()
 
 
 @pytest.mark.parametrize("role", ["pins", "aoi"])

@@ -137,7 +137,6 @@ def test_a_stack_of_named_classes_keeps_their_scale():
         assert (seamline.label(bands.to_dataarray("band"), **HOW).labels == wanted).all()
 
 
-@pytest.mark.known_bug("V12", fails_with="DID NOT RAISE")
 def test_a_box_of_whole_degrees_is_not_taken_for_pixels():
     box = {"type": "Polygon", "coordinates": [[[12, 36], [16, 36], [16, 39], [12, 39], [12, 36]]]}
     Path("a.geojson").write_text(json.dumps({"type": "Feature", "properties": {"class": 1}, "geometry": box}))

@@ -185,7 +185,7 @@ def in_utf8_if_valid(heads: list[str], columns: list[Array]) -> tuple[list[str],
         return cell.encode(UNSTATED_ENCODING).decode() if isinstance(cell, str) else cell
 
     try:
-        texts = [np.frompyfunc(recoded, 1, 1)(column) if column.dtype == object else column for column in columns]
+        texts = [np.array([*map(recoded, it)], object) if it.dtype == object else it for it in columns]
         return [str(recoded(head)) for head in heads], texts
     except UnicodeError:
         return heads, columns

@@ -1,11 +1,13 @@
 //! Deals the pieces of a result to all the threads of all the nodes, and stores the blocks that they send back.
 //!
 //! A piece comes out the same whoever paints it, so it does no harm to ask twice. The piece of a node that has died or
-//! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is not asked again
-//! while any other can. If none can, a patient client waits for that to change, as the job's rounds would.
+//! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is left out
+//! [for a while](roster). If none can, a patient client waits for that to change, as the job's rounds would.
 //!
 //! A firewall may hide all nodes but the one in use. So that gets the first piece, and once any node has failed, pieces
 //! go only to those that answer.
+
+mod roster;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +23,7 @@ use seamline_model::Round;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use self::roster::{Roster, Worker};
 use super::Place;
 use super::nodes::{broken, send};
 use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote};
@@ -28,23 +31,23 @@ use crate::api::{Error, JobId};
 use crate::machine;
 use crate::painting::Painted;
 
-/// The most pieces that are painted at a time, each of which takes a connection.
-const WORKERS_MAX: usize = 2048;
+/// How often the dealer asks which nodes are up.
+const RENEW_EVERY: Duration = Duration::from_secs(3);
 
-/// The most whose blocks are sent to this process. Each may have one of 4 MiB on its way.
+/// The most pieces whose blocks are sent to this process. Each may have one of 4 MiB on its way.
 const SENDERS_MAX: usize = 256;
 
 /// A node that says nothing of its piece for this long may have a disk that hangs. The time doubles whenever all nodes
 /// have been tried, so that a piece which is merely slow is finished in the end.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 
-/// One thread of one node.
-struct Worker {
-    node: String,
-    /// Until it has failed to.
+/// A piece that a worker has been asked for.
+struct Assignment {
+    worker: Worker,
+    piece: Piece,
+    /// Whether the worker was to store it.
     stores: bool,
-    /// How often it has been unavailable, as it is while its input stalls.
-    stalls: u32,
+    asked: Instant,
 }
 
 /// How a painter has ended, short of an error.
@@ -74,13 +77,15 @@ impl From<Error> for Failure {
 
 enum News {
     /// A worker is back with its piece.
-    Returned(Worker, Piece, Result<Outcome, Failure>),
+    Returned(Assignment, Result<Outcome, Failure>),
     /// Nothing has been heard of a piece for too long.
-    Silent(Worker, Piece),
+    Silent(Assignment),
     /// A worker whose node was in trouble may be tried again.
     Rested(Worker),
     /// The idle workers' nodes have been asked if they are alive.
     RollCall { present: Vec<Worker>, absent: Vec<Worker> },
+    /// The nodes that are up, each with its places for pieces.
+    Places(Vec<(String, usize)>),
 }
 
 pub(super) struct Dealer<'a> {
@@ -92,6 +97,7 @@ pub(super) struct Dealer<'a> {
     waiting: VecDeque<Piece>,
     /// The nodes that cannot paint this result, and what each has said.
     unable: BTreeMap<String, Complaint>,
+    roster: Roster,
     last_progress: Instant,
     silence_max: Duration,
 }
@@ -114,6 +120,7 @@ impl<'a> Dealer<'a> {
             round,
             waiting,
             unable: BTreeMap::new(),
+            roster: Roster::default(),
             last_progress,
             silence_max: SILENCE_MAX,
         }
@@ -127,19 +134,20 @@ impl<'a> Dealer<'a> {
         let mut written = total - self.waiting.len();
         let mut stored_by_nodes = 0;
         while !self.waiting.is_empty() {
-            let mut workers = self.place.workers(self.waiting.iter().map(Piece::per_thread).min().unwrap_or(1)).await?;
-            workers.retain(|worker| !self.unable.contains_key(&worker.node));
+            let per_thread = self.waiting.iter().map(Piece::per_thread).min().unwrap_or(1);
+            let mut places = self.place.places(per_thread).await?;
+            places.retain(|(node, _)| !self.unable.contains_key(node));
+            let workers = self.roster.begin(&places);
             if workers.is_empty() {
                 let complaint = self.take_complaint();
                 self.put_up_with(complaint)?;
             }
-            workers.truncate(WORKERS_MAX);
             let mut count = |is_stored: bool| {
                 stored_by_nodes += usize::from(is_stored && is_cluster);
                 written += 1;
                 progress(written as f32 / total as f32);
             };
-            self.employ(workers.into(), &mut count).await?;
+            self.employ(workers.into(), per_thread, &mut count).await?;
             if !self.waiting.is_empty() {
                 sleep(RETRY_AFTER_MAX).await;
             }
@@ -148,18 +156,24 @@ impl<'a> Dealer<'a> {
     }
 
     /// Keeps these workers busy until no piece is waiting, or none of them is fit to work.
-    async fn employ(&mut self, mut idle: VecDeque<Worker>, count: &mut impl FnMut(bool)) -> Result<(), Failure> {
+    async fn employ(
+        &mut self,
+        mut idle: VecDeque<Worker>,
+        per_thread: usize,
+        count: &mut impl FnMut(bool),
+    ) -> Result<(), Failure> {
         let mut expected: FuturesUnordered<LocalBoxFuture<'a, News>> = FuturesUnordered::new();
-        let mut at_work = 0;
+        if let Place::Cluster(_) = self.place {
+            expected.push(self.place.next_places(per_thread).boxed_local());
+        }
+        let (mut at_work, mut senders) = (0, 0);
         let mut was_any_silent = false;
         let (mut has_called_roll, mut is_calling_roll) = (false, false);
         loop {
-            while let Some((piece, worker)) = self.waiting.front().zip(idle.front())
-                && ((piece.store_if_possible && worker.stores) || at_work < SENDERS_MAX)
-            {
-                let (piece, worker) = self.waiting.pop_front().zip(idle.pop_front()).expect("both are there");
-                expected.push(self.assign(worker, piece));
+            while let Some(assignment) = self.next_assignment(&mut idle, senders < SENDERS_MAX) {
                 at_work += 1;
+                senders += usize::from(!assignment.stores);
+                expected.push(self.assign(assignment));
             }
             if at_work == 0 && (self.waiting.is_empty() || !is_calling_roll) {
                 if was_any_silent {
@@ -167,14 +181,34 @@ impl<'a> Dealer<'a> {
                 }
                 return Ok(());
             }
-            let (worker, piece, outcome) = match expected.next().await.expect("some are at work") {
-                News::Returned(worker, piece, outcome) => (worker, piece, outcome),
-                News::Silent(worker, piece) => {
+            let news = expected.next().await.expect("some are at work");
+            let now = Instant::now();
+            if let News::Returned(assignment, _) | News::Silent(assignment) = &news {
+                at_work -= 1;
+                senders -= usize::from(!assignment.stores);
+            }
+            let (Assignment { worker, piece, stores, asked }, outcome) = match news {
+                News::Returned(assignment, outcome) => (assignment, outcome),
+                News::Silent(Assignment { worker, piece, asked, .. }) => {
                     self.explain(format!("{} has said nothing of its piece for a long time", worker.node));
-                    idle.retain(|other| other.node != worker.node);
+                    let (mut dismissed, others): (VecDeque<_>, _) =
+                        idle.into_iter().partition(|other| other.node == worker.node);
+                    idle = others;
+                    dismissed.push_back(worker);
+                    dismissed.into_iter().for_each(|worker| self.roster.dismiss(worker, asked, now));
                     self.waiting.push_front(piece);
-                    at_work -= 1;
                     was_any_silent = true;
+                    continue;
+                }
+                News::Places(places) => {
+                    // Near the end, a node that has failed before could only make the last pieces late.
+                    if self.waiting.len() > idle.len() {
+                        for worker in self.roster.renew(&places, self.last_progress, now) {
+                            self.unable.remove(&worker.node);
+                            idle.push_back(worker);
+                        }
+                    }
+                    expected.push(self.place.next_places(per_thread).boxed_local());
                     continue;
                 }
                 // Its read has gone on meanwhile, and may be merely slow. If it still hangs, the node says so at once.
@@ -195,23 +229,24 @@ impl<'a> Dealer<'a> {
                     continue;
                 }
             };
-            at_work -= 1;
             match outcome {
                 Ok(Outcome::Finished { is_stored }) => {
-                    self.last_progress = Instant::now();
+                    self.last_progress = now;
                     count(is_stored);
-                    idle.push_back(Worker {
-                        stores: worker.stores && (is_stored || !piece.store_if_possible),
-                        ..worker
-                    });
+                    if stores {
+                        self.roster.note_storing(&worker.node, is_stored, asked, now);
+                    }
+                    idle.push_back(worker);
                 }
                 Ok(Outcome::OutOfReach(why)) => {
                     self.waiting.push_front(piece);
-                    self.unable.insert(worker.node, Complaint { why, may_pass: true });
+                    self.unable.insert(worker.node.clone(), Complaint { why, may_pass: true });
+                    self.roster.dismiss(worker, asked, now);
                 }
                 Err(Failure::Cluster(Error::Unreadable(why))) => {
                     self.waiting.push_front(piece);
-                    self.unable.insert(worker.node, Complaint { why, may_pass: false });
+                    self.unable.insert(worker.node.clone(), Complaint { why, may_pass: false });
+                    self.roster.dismiss(worker, asked, now);
                 }
                 Err(Failure::Cluster(error)) => {
                     let worker = Worker { stalls: worker.stalls + 1, ..worker };
@@ -228,6 +263,14 @@ impl<'a> Dealer<'a> {
                 Err(failure) => return Err(failure),
             }
         }
+    }
+
+    /// Gives the next piece to the first idle worker that may have it.
+    fn next_assignment(&mut self, idle: &mut VecDeque<Worker>, may_send: bool) -> Option<Assignment> {
+        let (asked, may_be_stored) = (Instant::now(), self.waiting.front()?.store_if_possible);
+        let stores = |worker: &Worker| may_be_stored && self.roster.stores(&worker.node, asked);
+        let worker = idle.remove(idle.iter().position(|worker| may_send || stores(worker))?)?;
+        Some(Assignment { stores: stores(&worker), worker, piece: self.waiting.pop_front()?, asked })
     }
 
     /// Why no node can paint. All are asked again after this, since one may have got the job's engine or its input back.
@@ -262,27 +305,28 @@ impl<'a> Dealer<'a> {
         }
     }
 
-    fn assign(&self, worker: Worker, piece: Piece) -> LocalBoxFuture<'a, News> {
+    fn assign(&self, assignment: Assignment) -> LocalBoxFuture<'a, News> {
         let Dealer { place, draft, storing, job, round, silence_max, .. } = *self;
         Box::pin(async move {
+            let Assignment { worker, piece, stores, .. } = &assignment;
             let mut asked = piece.clone();
-            asked.store_if_possible &= worker.stores;
+            asked.store_if_possible = *stores;
             let outcome = match place {
                 Place::Alone(_, service) => match service.paint(job, round, asked).await {
-                    Ok((words, _turn)) => receive(draft, storing, &piece, words.map(Ok)).await,
+                    Ok((words, _turn)) => receive(draft, storing, piece, words.map(Ok)).await,
                     Err(error) => Err(Failure::Cluster(error)),
                 },
                 Place::Cluster(remote) => {
                     let words = stream::once(remote.paint(&worker.node, job, round, asked)).try_flatten();
                     let is_silent = Cell::new(false);
-                    let outcome = receive(draft, storing, &piece, until_silent(words, silence_max, &is_silent)).await;
+                    let outcome = receive(draft, storing, piece, until_silent(words, silence_max, &is_silent)).await;
                     if is_silent.get() {
-                        return News::Silent(worker, piece);
+                        return News::Silent(assignment);
                     }
                     outcome
                 }
             };
-            News::Returned(worker, piece, outcome)
+            News::Returned(assignment, outcome)
         })
     }
 }
@@ -362,18 +406,19 @@ impl Storing {
 }
 
 impl Place {
-    /// Every node's first thread comes before any node's second, so that a few pieces go to as many nodes.
-    async fn workers(&self, per_thread: usize) -> Result<Vec<Worker>, Error> {
+    /// The nodes that are up, each with the number of pieces that it should have under way.
+    async fn places(&self, per_thread: usize) -> Result<Vec<(String, usize)>, Error> {
         let nodes: Vec<(String, usize)> = match self {
             Place::Alone(settings, _) => vec![(String::new(), settings.threads)],
             Place::Cluster(remote) => remote.painters().await?,
         };
-        let mut workers = Vec::new();
-        for turn in (0..WORKERS_MAX).take(nodes.iter().map(|(_, threads)| threads * per_thread).max().unwrap_or(0)) {
-            let having_it = nodes.iter().filter(|(_, threads)| turn < threads * per_thread);
-            workers.extend(having_it.map(|(node, _)| Worker { node: node.clone(), stores: true, stalls: 0 }));
-        }
-        Ok(workers)
+        Ok(nodes.into_iter().map(|(node, threads)| (node, threads * per_thread)).collect())
+    }
+
+    /// The same a little later. If the cluster cannot say, the workers that there are go on.
+    async fn next_places(&self, per_thread: usize) -> News {
+        sleep(RENEW_EVERY).await;
+        News::Places(self.places(per_thread).await.unwrap_or_default())
     }
 
     /// Gives a worker back once its node answers again.

@@ -33,11 +33,17 @@ const SILENCE_REMEMBERED: Duration = Duration::from_secs(60);
 const DOUBLINGS_MAX: u32 = 8;
 
 static LAST_SILENCE: Mutex<Option<Instant>> = Mutex::new(None);
+/// The last that was given its whole time. A shorter one may be storage that is merely slow, and must not keep the limit short.
+static LAST_LONG_SILENCE: Mutex<Option<Instant>> = Mutex::new(None);
 static LAST_SUBJECT: AtomicU64 = AtomicU64::new(0);
 
 /// Whether the storage of any output has been silent for this node in the last minute.
 pub(crate) fn has_lately_been_silent() -> bool {
-    LAST_SILENCE.lock().unwrap().is_some_and(|then| then.elapsed() < SILENCE_REMEMBERED)
+    is_recent(&LAST_SILENCE)
+}
+
+fn is_recent(silence: &Mutex<Option<Instant>>) -> bool {
+    silence.lock().unwrap().is_some_and(|then| then.elapsed() < SILENCE_REMEMBERED)
 }
 
 /// A child that is started when it is needed. It ends with the last copy of this.
@@ -132,7 +138,7 @@ impl PieceSession {
     }
 
     fn step<T: DeserializeOwned>(&self, step: PieceStep) -> Result<T, Fault> {
-        let limit = |_| Some(if has_lately_been_silent() { SILENCE_MAX_OF_A_LATER_PIECE } else { SILENCE_MAX });
+        let limit = |_| Some(if is_recent(&LAST_LONG_SILENCE) { SILENCE_MAX_OF_A_LATER_PIECE } else { SILENCE_MAX });
         self.0.call(Request::Piece(step), limit, |_| ()).map(typed)
     }
 }
@@ -162,6 +168,9 @@ impl Session {
                 Err(RecvTimeoutError::Timeout) if silent_for < limit => silent_for += WAIT,
                 Err(RecvTimeoutError::Timeout) => {
                     *LAST_SILENCE.lock().unwrap() = Some(Instant::now());
+                    if limit >= SILENCE_MAX {
+                        *LAST_LONG_SILENCE.lock().unwrap() = Some(Instant::now());
+                    }
                     break;
                 }
                 Err(RecvTimeoutError::Disconnected) => {

@@ -2,7 +2,7 @@
 //!
 //! A log takes a request to the leader, for its lines in the index, and one to the store for each entry. So all who
 //! want one shard share a reading, and its outputs are kept for a while. A reading that fails is dropped, and whoever
-//! wanted it asks again. Outputs that this node has [made itself](super::outputs) take no request to the store.
+//! wanted it is told to ask elsewhere. Outputs that this node has [made itself](super::outputs) take no request to the store.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -144,7 +144,7 @@ impl Reader {
             self.readings.insert(name, Reading { wishes: Vec::new(), phase, began: cx.now });
         }
         let reading = self.readings.get_mut(&name).expect("it has just been added");
-        if cx.since(reading.began) < 2 * cx.config.failure_timeout {
+        if cx.since(reading.began) < 2 * cx.config.failure_timeout && !cx.store.fails_to_read() {
             wish.refuse(cx, &asker, Absent::Coming);
         }
         let wish = (asker, wish);
@@ -300,6 +300,8 @@ impl Reader {
         let wishes = self.end(name).map_or(Vec::new(), |reading| reading.wishes);
         if outcome.is_ok() {
             report_damage(cx, world, self.leader.as_ref(), of, span, wishes);
+        } else {
+            wishes.iter().for_each(|(asker, wish)| wish.refuse(cx, asker, Absent::NotYet));
         }
     }
 

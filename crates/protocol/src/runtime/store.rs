@@ -142,6 +142,11 @@ impl Store {
         [&self.read_failure, &self.write_failure].into_iter().flatten().min()
     }
 
+    /// Whether the last read has failed.
+    pub fn fails_to_read(&self) -> bool {
+        self.read_failure.is_some()
+    }
+
     /// Why the node cannot use its store, if it never could or has long been unable to.
     pub fn trouble(&self, config: &Config, now: Duration) -> Option<String> {
         let (since, error) = self.last_error()?;

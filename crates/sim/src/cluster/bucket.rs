@@ -16,6 +16,9 @@ pub enum Outage {
     Down,
     /// So do those of one host.
     CutOff(usize),
+    /// Those of the hosts from this one on are refused at once, as when their keys have expired.
+    #[cfg(test)]
+    DeniedFrom(usize),
     /// A third of all requests fail, before or after they take effect, or are very late.
     Flaky,
     /// The bucket is away, so that every object seems to be missing.
@@ -143,6 +146,8 @@ impl<A> Cluster<A> {
         let (may_take_effect, silence) = match self.bucket.outage {
             Some(Outage::Down) => (false, self.dice.scale(MILLI..=30 * SECOND)),
             Some(Outage::CutOff(cut)) if cut == host => (false, self.dice.scale(MILLI..=30 * SECOND)),
+            #[cfg(test)]
+            Some(Outage::DeniedFrom(first)) if host >= first => (false, delay),
             Some(Outage::Flaky) if self.dice.percent(10) => {
                 let late = self.dice.scale(SECOND..=30 * SECOND);
                 return self.agenda.after(late, Event::StoreEffect { op, host, waiting });

@@ -66,7 +66,7 @@ The same fleet then ran the first job again, while 30 users came within 280 s. A
 - **The answer held.** The digest was that of the calm run with the earlier program, and `tools/audit.py` confirmed six random tiles from outside. The terapixel was not audited, since its machine lacked a library.
 - **The time did not hold: 596 s and 1.68 cents, with an operator's help.** When the store came back, one node could read the input first, and the leader gave it all 4,000 shards. Its 124 peers idled for four minutes. We killed that node after about 440 s, and the map was published 155 s later.
 - **The cause, by reading the code.** Shards are dealt among the nodes that can read the input at that moment. Afterwards only a hand-over moves them, and it leaves out any node that has a shard still to load.
-- **A fix is written, and not merged.** `patches/dealing-again-after-an-outage.patch`, in this folder, deals anew what a node is still loading, if it holds over four times its share. It came too late for the checks that a change to the scheduler needs, and it is untested.
+- **A fix was written, and not merged.** It dealt anew what a node was still loading, if that held over four times its share. [Another fix](bugs/KN16-one-node-took-all-shards.md) has since taken its place.
 - No user's job failed. The 21 who missed the outage waited 8 to 29 s, through the zone's loss too, and the other nine 36 to 85 s.
 
 ## What stands in the way

@@ -13,6 +13,7 @@ mod imports;
 mod lost_input;
 mod marks;
 mod old_seeds;
+mod outages;
 mod poison;
 mod refusals;
 mod repairs;

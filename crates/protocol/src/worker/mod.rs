@@ -249,8 +249,10 @@ impl Worker {
         let Some(run) = self.runs.get_mut(&of.run.job).filter(|run| run.id == of.run) else { return };
         self.turns.charge(run.contender(cx.config.profile.threads), took);
         run.served += took;
-        if let Ok(Outcome::Advanced(paid)) = &outcome {
-            run.note_speed(took, paid);
+        match &outcome {
+            Ok(Outcome::Advanced(paid)) => run.note_speed(took, paid),
+            Ok(Outcome::Restored(..)) => run.note_restored(took),
+            _ => {}
         }
         match outcome {
             _ if run.runner(of.shard).is_none_or(|runner| runner.life != life) => {}

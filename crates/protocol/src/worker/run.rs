@@ -14,14 +14,18 @@ use super::takers::{Borrowers, Territories};
 use crate::api::Address;
 use crate::compute::loan::Repayment;
 use crate::job::ledger::Header;
-use crate::job::plan::{RunId, Shard};
+use crate::job::plan::{RunId, Shard, usual_time};
 use crate::job::tree::Tree;
 use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::{Load, Spare, Sums};
 
 const SPARE_SHARDS: usize = 8;
+/// A report names the last of the unbegun shards. A node that has just been given a whole job names enough for a fleet.
 const UNBEGUN_SHARDS_MAX: usize = 256;
+const UNRESTORED_SHARDS_MAX: usize = 4096;
+/// About what it takes a node to get a shard's log.
+const LOAD_TIME: Duration = Duration::from_millis(100);
 /// The leader may go by a report that is about so old.
 const REPORT_AGE: Duration = Duration::from_millis(1300);
 /// A load is measured again only after this long for each shard, which is about a hundred times what measuring takes.
@@ -119,6 +123,8 @@ pub struct Run {
     pub served: Duration,
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
     speeds: [Speed; 3],
+    /// What it has lately taken to restore a shard from its log.
+    restore_time: Duration,
     /// And when it was measured.
     last_load: Option<(Load, Duration)>,
 }
@@ -162,6 +168,7 @@ impl Run {
             tasks_max: u32::MAX,
             served: Duration::ZERO,
             speeds: Default::default(),
+            restore_time: Duration::ZERO,
             last_load: None,
         }
     }
@@ -347,6 +354,10 @@ impl Run {
         }
     }
 
+    pub fn note_restored(&mut self, took: Duration) {
+        self.restore_time = (self.restore_time + took) / 2;
+    }
+
     /// The speed in a round. Until the later rounds have their own, they go by that of round 1.
     pub fn speed(&self, round: Round) -> Speed {
         let own = self.speeds[round.min(2) as usize];
@@ -398,6 +409,24 @@ impl Run {
             load.frontier_work += time;
         }
         load.unbegun.drain(..load.unbegun.len().saturating_sub(UNBEGUN_SHARDS_MAX));
+
+        // In round 0 there is no log to wait for.
+        for (shard, _) in self.runners().filter(|(_, runner)| round > 0 && runner.is_unrestored()) {
+            let time = self.time_for_unrestored(shard, round);
+            if load.frontier_work > REPORT_AGE * threads {
+                load.unbegun.push((shard, time));
+            }
+            load.frontier_work += time;
+        }
+        load.unbegun.drain(..load.unbegun.len().saturating_sub(UNRESTORED_SHARDS_MAX));
+    }
+
+    /// A guess at one thread's time to load a shard and get it through a round. Only round 1 is sure to have work for all its data.
+    fn time_for_unrestored(&self, shard: Shard, round: Round) -> Duration {
+        let Header { plan, submission, .. } = &*self.header;
+        let tiles = if round == 1 { submission.voids.with_data(plan.tiles(shard), plan.outline.tiles) } else { 0 };
+        let tile_micros = (usual_time(&plan.outline, &[]) / plan.outline.tiles).as_micros() as u64;
+        LOAD_TIME + self.restore_time + self.speed(round).forecast(tile_micros.saturating_mul(tiles))
     }
 
     /// Whether all a shard's tiles are quicker to send than some work on them is to do.

@@ -16,7 +16,7 @@ use crate::toy::Toy;
 use crate::world::World;
 
 /// Three core nodes and so many workers, with a store.
-fn fleet(config: Config, workers: usize, job: Job) -> World {
+pub fn fleet(config: Config, workers: usize, job: Job) -> World {
     let mut world = World::staged(Config { store: Some("s3://store".into()), ..config }, 3, vec![job]);
     world.cluster.bucket.latency = 100 * MILLI;
     world.scenario.workers = 3..3 + workers;

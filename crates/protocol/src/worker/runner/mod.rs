@@ -164,6 +164,11 @@ impl Runner {
         matches!(self.stage, Stage::Loading | Stage::Restoring)
     }
 
+    /// Whether nothing has been done with it here yet, so that another node could take it over at no cost.
+    pub fn is_unrestored(&self) -> bool {
+        self.layout.is_none() && self.tasks == 0
+    }
+
     fn frontier(&self, world: &World) -> Round {
         world.view.frontier(self.id.run)
     }

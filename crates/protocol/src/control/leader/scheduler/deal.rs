@@ -3,8 +3,13 @@
 //! Shards without a runner are *dealt* by the data in them. What that cannot foresee, such as a slow node, hard ground or a
 //! newcomer, is mended within the round: a node that will soon run out is *handed* shards that another has not begun.
 //! That takes a second or so, and what is too little for it is left to [loans](super::balance).
+//!
+//! The invariant is that no able node lacks work while another holds an unbegun shard that it would finish later. A shard
+//! that still waits for its log is unbegun too. So it does not matter who gets the shards first, as after an outage.
 
 use std::time::Duration;
+
+use seamline_model::Round;
 
 use super::pool::Pool;
 use super::readiness::settled;
@@ -65,11 +70,14 @@ fn work_of(peer: &Peer) -> Duration {
     peer.loads.values().map(|load| load.frontier_work).sum()
 }
 
-/// A node whose work in a job's frontier round is known.
+/// A node that has reported on a job's frontier round.
 struct Party<'a> {
     place: Place,
     threads: u32,
     work: Duration,
+    /// It has shards that have yet to find their work, so it may have more than it has reported.
+    is_starting: bool,
+    is_loading: bool,
     unbegun: &'a [(Shard, Duration)],
 }
 
@@ -77,14 +85,47 @@ impl Party<'_> {
     fn time_left(&self) -> Duration {
         self.work / self.threads
     }
+
+    /// Gives up its last shards to a taker with room for so many, if the taker would finish those sooner. The nodes have
+    /// so much work for each thread on average.
+    fn give(&mut self, taker: &Party, mut room: u64, mean: Duration, (plan, round): (&Plan, Round)) -> Vec<Shard> {
+        // They are to finish together, unless the taker would then be later than the others.
+        let lead = self.time_left().saturating_sub(taker.time_left());
+        let even = lead * (self.threads * taker.threads) / (self.threads + taker.threads);
+        let fetch = plan.fetch_time();
+        let mut wanted = even.min((mean.max(2 * HANDED_MIN) * taker.threads).max(fetch));
+        let mut given = Vec::new();
+        if wanted < (HANDED_MIN * taker.threads.min(self.threads)).max(fetch) {
+            return given;
+        }
+        // In a large fleet, a single shard of a slow node may be far more than the mean.
+        while let Some(lot) = self.unbegun.chunk_by(|first, second| plan.belong_together(first.0, second.0)).next_back()
+            && let time = lot.iter().map(|&(_, time)| time).sum::<Duration>()
+            && room >= lot.len() as u64
+            && time < 2 * if given.is_empty() { even } else { wanted }
+            && (time >= fetch || !plan.fetches_rows_again(round) || self.is_loading)
+        {
+            given.extend(lot.iter().map(|&(shard, _)| shard));
+            self.unbegun = &self.unbegun[..self.unbegun.len() - lot.len()];
+            self.work = self.work.saturating_sub(time);
+            (wanted, room) = (wanted.saturating_sub(time), room - lot.len() as u64);
+        }
+        given
+    }
 }
 
 fn parties<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> Vec<Party<'a>> {
     let party = |(place, peer): (Place, &'a Peer)| {
         let load = peer.loads.get(&job.committed.run());
         let unbegun = load.map_or(&[][..], |load| &load.unbegun);
-        let is_known = load.is_none_or(|load| load.frontier == job.frontier && !load.is_starting);
-        is_known.then(|| Party { place, threads: threads_of(nodes, place), work: work_of(peer), unbegun })
+        load.is_none_or(|load| load.frontier == job.frontier).then(|| Party {
+            place,
+            threads: threads_of(nodes, place),
+            work: work_of(peer),
+            is_starting: load.is_some_and(|load| load.is_starting),
+            is_loading: load.is_some_and(|load| load.is_loading),
+            unbegun,
+        })
     };
     settled(cx, nodes, job).filter_map(party).collect()
 }
@@ -95,35 +136,23 @@ pub fn hand_over(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, job: &Job) -> Opt
     nodes.up.values().find_map(|peer| peer.loads.get(&run)?.unbegun.first())?;
     let mut parties = parties(cx, nodes, job);
     parties.sort_by_key(Party::time_left);
-    parties.first().filter(|first| first.time_left() < RUNNING_OUT)?;
+    parties.iter().find(|party| !party.is_starting).filter(|first| first.time_left() < RUNNING_OUT)?;
     let mean = parties.iter().map(|it| it.work).sum::<Duration>() / parties.iter().map(|it| it.threads).sum();
-    let takers = parties.partition_point(|it| it.time_left() < mean.min(2 * RUNNING_OUT));
-    let (takers, givers) = parties.split_at_mut(takers);
+    let (takers, mut givers): (Vec<_>, Vec<_>) =
+        parties.into_iter().partition(|party| !party.is_starting && party.time_left() < mean.min(2 * RUNNING_OUT));
 
     let (mut pool, mut moves) = (None, Vec::new());
     for taker in takers {
-        let givers = givers.iter_mut().filter(|it| !it.unbegun.is_empty());
-        let Some(giver) = givers.max_by_key(|it| it.time_left()) else { break };
-        // They are to finish together, unless the taker would then be later than the others.
-        let lead = giver.time_left().saturating_sub(taker.time_left());
-        let even = lead * (giver.threads * taker.threads) / (giver.threads + taker.threads);
-        let fetch = plan.fetch_time();
-        let mut wanted = even.min((mean.max(2 * HANDED_MIN) * taker.threads).max(fetch));
-        if wanted < (HANDED_MIN * taker.threads.min(giver.threads)).max(fetch) {
-            break;
-        }
-        let mut room = pool.get_or_insert_with(|| Pool::of(nodes, jobs)).room(&plan, taker.place);
-        while let Some(lot) =
-            giver.unbegun.chunk_by(|first, second| plan.belong_together(first.0, second.0)).next_back()
-            && let time = lot.iter().map(|&(_, time)| time).sum::<Duration>()
-            && room >= lot.len() as u64
-            && time < 2 * wanted
-            && (time >= fetch || !plan.fetches_rows_again(job.frontier))
+        while let Some(giver) = givers.iter_mut().filter(|it| !it.unbegun.is_empty()).max_by_key(|it| it.time_left())
+            && let room @ 1.. = pool.get_or_insert_with(|| Pool::of(nodes, jobs)).room(&plan, taker.place)
         {
-            moves.extend(lot.iter().map(|&(shard, _)| (shard, giver.place, taker.place)));
-            giver.unbegun = &giver.unbegun[..giver.unbegun.len() - lot.len()];
-            giver.work = giver.work.saturating_sub(time);
-            (wanted, room) = (wanted.saturating_sub(time), room - lot.len() as u64);
+            let given = giver.give(&taker, room, mean, (&plan, job.frontier));
+            if !given.is_empty() {
+                moves.extend(given.into_iter().map(|shard| (shard, giver.place, taker.place)));
+                break;
+            }
+            // The later takers have no less to do. A giver that has nothing for them must not hide the next one.
+            giver.unbegun = &[];
         }
     }
 

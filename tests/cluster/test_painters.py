@@ -42,7 +42,9 @@ def test_a_worker_that_joins_late_and_fails_to_store_at_first_is_asked_to_store_
         "allow-write": "s3://bucket",
     }
     command = jobs.command("node", "--worker", *(f"--{key}={value}" for key, value in options.items()))
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL, env=os.environ | {"AWS_ACCESS_KEY_ID": "worker"}) as worker:
+    with subprocess.Popen(
+        command, stderr=subprocess.DEVNULL, env=os.environ | {"AWS_ACCESS_KEY_ID": "worker"}
+    ) as worker:
         try:
             rig.until(lambda: cluster.status(job)["state"] in ("done", "failed"), "the map")
         finally:

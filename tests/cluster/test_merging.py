@@ -34,6 +34,14 @@ def test_an_upload_and_a_detached_job_give_the_same_map(up):
     assert (rasters.read("map.vrt") == expected.labels).all()
 
 
+def test_an_upload_prices_whole_logits_beyond_16_bits_as_one_process_does(up):
+    logits = 100_000 * np.int32(rasters.speckled(5, 70, 90, classes=3, parcel=23)[1])
+    order = rasters.write("logits.tif", logits, photometric="minisblack"), "--scores=logits", "--trust-input"
+    order += "--min-area", 30, "--tile", 32
+    expected, uploaded = jobs.label(*order), up(1).follow(*order, "--upload").job()
+    assert uploaded.answer == expected.answer and uploaded.done["written_score"] == expected.done["written_score"]
+
+
 def test_the_leader_dies_while_patches_are_merged(up):
     order = write_order(600, 800)
     expected, cluster = jobs.label(*order), up(4)

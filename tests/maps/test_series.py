@@ -111,7 +111,8 @@ def random_series(seed, smoothing=None, is_plain=False, width=None, edits=0):
         cloud = sea | blob(draw, shape, draw.choice([0, 0.3, 0.6]))
         mask = ~cloud if cloud.any() else None
         inputs.append(rasters.write(f"{2020 + date}.tif", values, mask=mask, photometric="minisblack"))
-        scores.append(np.where(cloud, 0, np.log(np.maximum(values, 0.25, dtype=float)) if are_bytes else values))
+        observed = np.log(np.maximum(values, 0.25, dtype=float)) if are_bytes else values
+        scores.append(np.where(cloud, 0, observed + biases[:, None, None]))
         truths.append(truth)
         clouds.append(cloud)
     options = ["--scores", "probabilities" if are_bytes else "logits", "--smoothing", smoothing, "--trust-input"]
@@ -141,7 +142,7 @@ def random_series(seed, smoothing=None, is_plain=False, width=None, edits=0):
     edges = [
         smoothing / (1 + np.diff(guides, axis=axis) ** 2 / 4 / np.reshape(squares, (-1, 1, 1))) ** 2 for axis in (2, 1)
     ]
-    return Series([*inputs, *options], scores + biases[:, None, None], *edges, holes, pins, forbidden, change_cost)
+    return Series([*inputs, *options], scores, *edges, holes, pins, forbidden, change_cost)
 
 
 def small_patches(labels, least, is_pinned):

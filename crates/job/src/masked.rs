@@ -115,6 +115,18 @@ impl Map {
         self.decode(output, tile, NO_CLASS, |own| seamline_series::decode_labels(own, tile, date))
     }
 
+    /// For each pixel of a tile of a series, how many dates there are up to the last whose held map has no label for it.
+    pub(crate) fn decode_unlabeled_dates(&self, output: &[u8], tile: Rect) -> Option<Vec<usize>> {
+        let dates = self.dates.as_ref()?;
+        if dates.held == 0 {
+            return Some(vec![0; tile.area()]);
+        }
+        let pins = seamline_series::decode_pins(self.unmask(output)?, tile, dates.names.len());
+        let count =
+            |pins: &[bool]| pins.iter().take(dates.held).rposition(|&is_pinned| !is_pinned).map_or(0, |last| last + 1);
+        Some(pins.chunks(dates.names.len()).map(count).collect())
+    }
+
     /// A tile's labels, with 255 where there is no data. Those of a series are its last date's.
     pub fn decode_labels(&self, output: &[u8], tile: Rect) -> Option<Vec<Label>> {
         if let Some(dates) = &self.dates {

@@ -12,8 +12,8 @@
 use std::sync::Arc;
 
 use seamline_model::planes::{
-    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Sheet, Value, Values, blocks_of, flags_of, holes_of, raise,
-    square,
+    AREA, Builder, Mask, NO_PIXELS, Plane, Reader, SIDE, Scores, Sheet, Value, Values, blocks_of, flags_of, holes_of,
+    raise, square,
 };
 use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP, power_of_two, vectorised};
 use seamline_model::{Grid, Image, InputError, Isa, Label, Rect, Shape, Tiling};
@@ -452,12 +452,24 @@ impl Weighted {
         builder.finish()
     }
 
+    /// A sheet with the holes of `part`, and with one label elsewhere.
+    fn holes(&self, ground: &Ground, part: Rect) -> Sheet<f32> {
+        let (mut builder, size) = (Builder::new(part.height, part.width, 0), |rows| (rows, part.width));
+        let zeros = vec![0.0; SIDE * part.width];
+        for valid in ground.valid.chunks(SIDE * part.width) {
+            builder.add_row(&zeros[..valid.len()], size(valid.len() / part.width), self.has_holes.then_some(valid));
+        }
+        builder.finish()
+    }
+
     /// The planes of a rectangle that is no larger than a block.
-    fn make(&self, part: Rect) -> Result<Planes, InputError> {
+    fn make(&self, part: Rect, reader: Reader) -> Result<Planes, InputError> {
         let (ground, shares) = (self.ground(part)?, self.shares(part)?);
         let labels = self.shape().labels;
         let values = if let WeightScale::Fine(steps) = self.scale {
-            Values::Floats(self.sheet(&ground, &shares, part), steps)
+            let needs_scores = !matches!(reader, Reader::Holes | Reader::Edges);
+            let sheet = if needs_scores { self.sheet(&ground, &shares, part) } else { self.holes(&ground, part) };
+            Values::Floats(sheet, steps)
         } else {
             let mut builder =
                 Builder::new(part.height, part.width, blocks_of(part.height, part.width).count() * labels);
@@ -550,7 +562,8 @@ impl Grid for Weighted {
 
     fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
         planes.scores = Scores::default();
-        let parts: Vec<_> = self.parts(rect).map(|part| Ok((part, self.make(part)?))).collect::<Result<_, _>>()?;
+        let parts: Vec<_> =
+            self.parts(rect).map(|part| Ok((part, self.make(part, planes.reader)?))).collect::<Result<_, _>>()?;
         let sources: Vec<_> = parts.iter().map(|(part, planes)| (*part, planes)).collect();
         planes.gather(rect, &sources).expect("all parts are of one kind");
         Ok(())

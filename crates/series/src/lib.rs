@@ -41,7 +41,7 @@
 //! let date = |scores: [i16; 2]| -> Arc<dyn Grid> {
 //!     Arc::new(DenseGrid { shape, scores: scores.into(), right: vec![], down: vec![], penalty: None })
 //! };
-//! let changes = Changes { cost: 3, forbidden: vec![] };
+//! let changes = Changes { cost: 3, ..Changes::default() };
 //! let series = Series::new(vec![date([9, 0]), date([0, 5]), date([9, 0])], changes, LabelConfig::default())?;
 //! assert_eq!(series.assemble(Lockstep::run(&series)?.best_outputs(), 1), [0]);
 //! # Ok::<(), seamline_model::InputError>(())
@@ -68,7 +68,7 @@ mod visit;
 
 pub use job::{Certifiable, certify, tile_for};
 pub use model::{Changes, DATES_MAX};
-pub use output::{decode_gap, decode_labels, digest_of, output_of_date};
+pub use output::{decode_gap, decode_labels, decode_pins, digest_of, output_of_date};
 pub use seamline_grid_labeling::{Certificate, LabelConfig, add_to_digest, depth};
 pub use series::Series;
 

@@ -36,6 +36,8 @@ pub struct Changes {
     pub cost: u64,
     /// `[from][to]`: whether a step is forbidden. It may be empty if none is. A label may always stay.
     pub forbidden: Vec<bool>,
+    /// The dates on which any finite cost may be paid to avoid such a step. On the others, a huge one is a mask.
+    pub unmasked: Vec<usize>,
 }
 
 /// A penalty for each pair of labels, less the least.
@@ -135,6 +137,8 @@ pub(crate) struct Model {
     pub change_cost: u64,
     pub change_words: i32,
     pub unit: Unit,
+    /// See [`Changes::unmasked`].
+    pub unmasked: Vec<usize>,
     pub isa: Isa,
 }
 
@@ -202,8 +206,19 @@ impl Model {
         let bits = dearest.checked_ilog2().unwrap_or(10 + dates[0].score_shift()) + 1;
         let unit = Unit { down: bits.saturating_sub(DEAREST_BITS), up: DEAREST_BITS.saturating_sub(bits) };
         let (change_cost, change_words) = (changes.cost, unit.charge(changes.cost as u32, 1));
-        let steps = Table::new(labels, step);
-        Ok(Model { dates, labels, tables, table_of, steps, change_cost, change_words, unit, isa: Isa::best() })
+        let (steps, unmasked) = (Table::new(labels, step), changes.unmasked.clone());
+        Ok(Model {
+            dates,
+            labels,
+            tables,
+            table_of,
+            steps,
+            change_cost,
+            change_words,
+            unit,
+            unmasked,
+            isa: Isa::best(),
+        })
     }
 
     #[inline(always)]

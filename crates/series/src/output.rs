@@ -1,6 +1,7 @@
 //! A tile's output. It holds one for each date, in the form that a job of a single date gives.
 
 use bytes::Bytes;
+use seamline_grid_labeling::codec::inflate;
 use seamline_grid_labeling::output::{self, History};
 use seamline_model::report::Digest;
 use seamline_model::{Label, Rect, codec};
@@ -39,6 +40,17 @@ pub fn output_of_date(output: &[u8], date: usize) -> Option<&[u8]> {
 /// A tile's labels on one date, row by row. `None` if this is not the output of such a tile.
 pub fn decode_labels(output: &[u8], rect: Rect, date: usize) -> Option<Vec<Label>> {
     output::decode_labels(output_of_date(output, date)?, rect)
+}
+
+/// Whether each pixel of a tile has a pin on each of so many dates, `[pixel][date]`.
+pub fn decode_pins(output: &[u8], rect: Rect, dates: usize) -> Vec<bool> {
+    pins_in(&decode_input(output).pin_mask, rect.area() * dates)
+}
+
+/// The flags of a [pin mask](Input::pin_mask) that has so many.
+pub(crate) fn pins_in(mask: &[u8], count: usize) -> Vec<bool> {
+    let mask = inflate(mask, count.div_ceil(8)).unwrap_or_default();
+    (0..count).map(|at| mask.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1)).collect()
 }
 
 /// The gap inside a tile, over all its dates.

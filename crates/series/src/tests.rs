@@ -93,7 +93,7 @@ impl Case {
         };
         let dates = (0..dates).map(|_| date(rng)).collect();
         let forbidden = if rng.bool() { (0..labels * labels).map(|_| rng.u8(..3) == 0).collect() } else { Vec::new() };
-        Case { shape, dates, changes: Changes { cost: rng.u64(..60), forbidden } }
+        Case { shape, dates, changes: Changes { cost: rng.u64(..60), forbidden, unmasked: Vec::new() } }
     }
 
     fn series(&self, tile: u64, tolerance: f64, max_rounds: u32) -> Series {
@@ -276,7 +276,8 @@ fn a_masked_label_is_no_way_round_a_rule() {
     let run = |lead: f32| {
         let logits = (0..13).map(|date| if date < 6 { [0.0, -lead, -9999.0] } else { [-lead, 0.0, -9999.0] });
         let dates = logits.map(|logits| Arc::new(Logits(logits)) as Arc<dyn Grid>).collect();
-        let changes = Changes { cost: 1 << 22, forbidden: (0..9).map(|pair| pair == 1).collect() };
+        let changes =
+            Changes { cost: 1 << 22, forbidden: (0..9).map(|pair| pair == 1).collect(), unmasked: Vec::new() };
         let series = Series::new(dates, changes, LabelConfig { max_rounds: 3, ..Default::default() })?;
         let job = Lockstep::run(&series)?;
         Ok(Vec::from_iter((0..13).map(|date| series.assemble(job.best_outputs(), date)[2])))

@@ -14,7 +14,7 @@ use seamline_model::codec::{self, Codec};
 use seamline_model::{InputError, Label, Planes, Record, Rect, Side, Step, Turn};
 use serde::{Deserialize, Serialize};
 
-use super::fragments::{Partition, Prices, along, edge_costs, strength_towards};
+use super::fragments::{NO_PRICE, Partition, Prices, along, edge_costs, pixel_cost, strength_towards};
 use super::tile::{Seam, State, Tile};
 use super::{Directive, MERGING, Merging, Phase, Tally, tagged, untagged};
 use crate::masked::{pack_labels, unpack_labels, with_merged, with_merged_dates};
@@ -50,6 +50,11 @@ impl<'a> Histories<'a> {
         Histories { job, rect, state, labels: vec![OnceCell::new(); dates], planes: vec![OnceCell::new(); dates] }
     }
 
+    /// The one that is being merged.
+    pub fn date(&self) -> usize {
+        self.state.date
+    }
+
     fn solved(&self, date: usize) -> Vec<Label> {
         let output = with_merged(&self.state.solved, None);
         self.job.map.decode_date(&output, self.rect, date).expect("an output of this job")
@@ -75,32 +80,30 @@ impl<'a> Histories<'a> {
         (self.state.date + 1..self.labels.len()).take_while(is_forbidden)
     }
 
-    /// What it costs on the other dates that a pixel has this label now. It saturates if that is not allowed.
-    fn price(&self, pixel: usize, label: Label) -> Result<u64, InputError> {
+    /// What it costs on the other dates that a pixel has this label now. It is [`NO_PRICE`] if that is not allowed.
+    fn price(&self, pixel: usize, label: Label) -> Result<u128, InputError> {
         let (job, date, (y, x)) = (self.job, self.state.date, (pixel / self.rect.width, pixel % self.rect.width));
         let before = date.checked_sub(1).map(|date| self.labels(date)[pixel]);
         if before.is_some_and(|before| job.forbids(before, label)) {
-            return Ok(u64::MAX);
+            return Ok(NO_PRICE);
         }
-        let (mut price, mut next) = (0u64, date + 1);
+        let (mut price, mut next) = (0, date + 1);
         for date in self.carried(pixel, label) {
             let scores = &self.planes(date)?.scores;
             let [new, old] =
-                [label, self.labels(date)[pixel]].map(|it| scores.cost_of_run(y, x..x + 1, it, job.masked));
-            if new == u64::MAX || !job.kept_apart.is_empty() {
-                return Ok(u64::MAX);
-            }
-            (price, next) = (price.saturating_add(new.saturating_sub(old)), date + 1);
+                [label, self.labels(date)[pixel]].map(|it| scores.cost_of_run(y, x..x + 1, it, job.masked(date)));
+            let Some(new) = new.filter(|_| job.kept_apart.is_empty()) else { return Ok(NO_PRICE) };
+            (price, next) = (price + old.map_or(0, |old| new.saturating_sub(old)), date + 1);
         }
         let after = (next < self.labels.len()).then(|| self.labels(next)[pixel]);
         let changes = before.into_iter().chain(after).filter(|&other| other != label).count();
-        Ok(price.saturating_add(job.changes.cost * changes as u64))
+        Ok(price + u128::from(job.changes.cost) * changes as u128)
     }
 
     /// Adds that to the prices of each fragment.
     pub fn add_prices(&self, partition: &Partition, prices: &mut [Prices]) -> Result<(), InputError> {
         for (pixel, &fragment) in partition.of_pixel.iter().enumerate() {
-            for (label, price) in prices[fragment as usize].iter_mut().filter(|(_, price)| *price < u64::MAX) {
+            for (label, price) in prices[fragment as usize].iter_mut().filter(|(_, price)| *price < NO_PRICE) {
                 *price = price.saturating_add(self.price(pixel, *label)?);
             }
         }
@@ -165,7 +168,7 @@ impl<'a> Histories<'a> {
         for (y, x) in (0..height).flat_map(|y| (0..width).map(move |x| (y, x))) {
             let pixel = y * width + x;
             if old[pixel] != new[pixel] {
-                let cost = |label| i128::from(planes.scores.cost_of_run(y, x..x + 1, label, f64::INFINITY));
+                let cost = |label| pixel_cost(&planes, (y, x), label);
                 loss += cost(new[pixel]) - cost(old[pixel]);
             }
             if x + 1 < width {

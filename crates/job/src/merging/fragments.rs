@@ -8,7 +8,10 @@ use seamline_model::{Grid, LABELS_MAX, Label, Planes, Rect, Side};
 use serde::{Deserialize, Serialize};
 
 /// What a label costs that the model rules out. No sum of other costs comes near it.
-pub(super) const RULED_OUT: i128 = 1 << 84;
+pub(super) const RULED_OUT: i128 = 1 << 104;
+
+/// The [price](Prices) of such a label.
+pub(super) const NO_PRICE: u128 = u128::MAX;
 
 /// A fragment is priced for the labels that lie within so many small fragments of it.
 const PRICED_REACH: usize = 3;
@@ -65,7 +68,7 @@ pub(super) struct Contact {
 }
 
 /// What a fragment's pixels cost with some labels, in the order of those.
-pub(super) type Prices = Vec<(Label, u64)>;
+pub(super) type Prices = Vec<(Label, u128)>;
 
 /// Which fragment each pixel of a tile belongs to.
 pub(super) struct Partition {
@@ -229,11 +232,17 @@ impl Partition {
         let mut prices: Vec<Prices> = near.into_iter().zip(fragments).map(listed).collect();
         for (y, columns) in runs(&self.of_pixel, self.rect.width) {
             for (label, price) in &mut prices[self.of_pixel[y * self.rect.width + columns.start] as usize] {
-                *price = price.saturating_add(planes.scores.cost_of_run(y, columns.clone(), *label, masked));
+                let cost = planes.scores.cost_of_run(y, columns.clone(), *label, masked);
+                *price = price.saturating_add(cost.unwrap_or(NO_PRICE));
             }
         }
         prices
     }
+}
+
+/// What one pixel costs with a label that it has or had.
+pub(super) fn pixel_cost(planes: &Planes, (y, x): (usize, usize), label: Label) -> i128 {
+    planes.scores.cost_of_run(y, x..x + 1, label, f64::INFINITY).map_or(RULED_OUT, |cost| cost as i128)
 }
 
 /// The most that the edge on one side of a pixel costs, as a function of its strength, that pixel's label and the other's.

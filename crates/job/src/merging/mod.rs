@@ -73,8 +73,6 @@ pub(crate) struct Merging {
     parent: Option<MergedParent>,
     /// For each pair of labels, whether they may not touch. It is empty if all may.
     kept_apart: Vec<bool>,
-    /// A class is ruled out where its logit lies so far below the best.
-    masked: f64,
 }
 
 /// The controller begins each of the last two when no tile has changed in a round of the one before.
@@ -208,9 +206,14 @@ impl Merging {
             kept_apart.resize(LABELS_MAX * LABELS_MAX, false);
             (kept_apart[a * LABELS_MAX + b], kept_apart[b * LABELS_MAX + a]) = (true, true);
         }
+        Merging { program, grids, changes, tiling, map, parent, kept_apart }
+    }
+
+    /// On this date, a class is ruled out where its logit lies so far below the best.
+    fn masked(&self, date: usize) -> f64 {
         // Only a network's scores are known to be nats.
-        let masked = if map.reading.contains_key("scores") { ScoreKind::MASKED_BELOW.into() } else { f64::INFINITY };
-        Merging { program, grids, changes, tiling, map, parent, kept_apart, masked }
+        let has_masks = self.map.reading.contains_key("scores") && !self.map.whole_dates.contains(&date);
+        if has_masks { ScoreKind::MASKED_BELOW.into() } else { f64::INFINITY }
     }
 
     fn are_kept_apart(&self, a: Label, b: Label) -> bool {

@@ -7,7 +7,7 @@
 
 use seamline_model::{InputError, Label, Planes, Rect, Side};
 
-use super::fragments::{along, edge_costs, strength_towards};
+use super::fragments::{along, edge_costs, pixel_cost, strength_towards};
 use super::parent::Inherited;
 use super::tile::{INSIDE, Tile};
 
@@ -69,7 +69,7 @@ impl Tile<'_> {
         for &(pixel, new) in &self.state.restored {
             let (pixel, old) = (pixel as usize, std::mem::replace(&mut labels[pixel as usize], new));
             let (y, x) = (pixel / width, pixel % width);
-            let price = |label| i128::from(planes.scores.cost_of_run(y, x..x + 1, label, f64::INFINITY));
+            let price = |label| pixel_cost(&planes, (y, x), label);
             self.state.losses[INSIDE] += price(new) - price(old);
             for side in Side::ALL {
                 let (account, other) = match neighbour(self.rect, pixel, side) {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bulletin::{Border, Bulletin, Part, Patch, Piece, PieceId, Situation, Verdict, Vote, sorted};
 use super::dates::Histories;
-use super::fragments::{Beyond, Contact, Fragment, Partition, Prices, RULED_OUT, Sets, contact_costs};
+use super::fragments::{Beyond, Contact, Fragment, NO_PRICE, Partition, Prices, RULED_OUT, Sets, contact_costs};
 use super::parent::Inherited;
 use super::{Merging, Tally};
 use crate::masked::{joined, pack_labels, unpack_labels, with_merged};
@@ -325,7 +325,8 @@ impl Tile<'_> {
         }
         let foreign: Vec<_> = self.seams.iter().flat_map(|seam| seam.other.labels.iter().copied()).collect();
         let State { fragments, contacts, .. } = &self.state;
-        let mut fresh = partition.prices(fragments, contacts, [&foreign, wanted], self.planes(read)?, self.job.masked);
+        let masked = self.job.masked(self.histories.map_or(0, Histories::date));
+        let mut fresh = partition.prices(fragments, contacts, [&foreign, wanted], self.planes(read)?, masked);
         self.histories.iter().try_for_each(|histories| histories.add_prices(partition, &mut fresh))?;
         self.state.prices.resize(fresh.len(), Prices::new());
         for (known, fresh) in self.state.prices.iter_mut().zip(fresh) {
@@ -406,8 +407,8 @@ impl Tile<'_> {
         }
         for ((fragment, prices), &piece) in self.state.fragments.iter().zip(&self.state.prices).zip(&pieces.of) {
             let mut price = |label: Label| match prices.binary_search_by_key(&label, |it| it.0).map(|at| prices[at].1) {
-                Ok(u64::MAX) => RULED_OUT,
-                Ok(price) => price.into(),
+                Ok(NO_PRICE) => RULED_OUT,
+                Ok(price) => price as i128,
                 Err(_) => {
                     unpriced.push(label);
                     0

@@ -78,7 +78,11 @@ impl About {
             forbidden[from * labels + to] = true;
         }
         let units_in_a_nat = power_of_two(self.fraction_bits.unwrap_or(0).min(63) as i32);
-        Ok(Changes { cost: (dates.change_cost * units_in_a_nat) as u64, forbidden })
+        Ok(Changes {
+            cost: (dates.change_cost * units_in_a_nat) as u64,
+            forbidden,
+            unmasked: self.map.whole_dates.clone(),
+        })
     }
 }
 
@@ -197,6 +201,7 @@ impl SeriesModel {
             calibration: Default::default(),
             calibrations: maps().map(|map| map.calibration).collect(),
             dates: Some(self.dates.clone()),
+            whole_dates: (0..abouts.len()).filter(|&date| !abouts[date].map.whole_dates.is_empty()).collect(),
             ..first.map.clone()
         };
         let grounds = || abouts.iter().filter_map(|about| about.ground);
@@ -218,7 +223,7 @@ impl SeriesModel {
     pub(super) fn open(&self) -> Result<Opened, InputError> {
         self.check()?;
         let filled = unclouded(self.maps.iter().map(MapModel::observe).collect::<Result<_, _>>()?);
-        let grids = self.maps.iter().zip(filled).map(|(map, grid)| map.with_terms(grid));
+        let grids = self.maps.iter().zip(filled).map(|(map, grid)| map.finished(grid));
         Ok(Opened::Series(grids.collect::<Result<_, _>>()?))
     }
 }

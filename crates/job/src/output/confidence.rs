@@ -159,7 +159,6 @@ impl Conditionals {
             }
         }
         if let Some((vicinity, ground)) = vicinity.zip(self.ground) {
-            let pins = self.grid.pins(rect)?;
             let places = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
             for (i, (place, trust)) in places.zip(self.trust(rect, labels)?).enumerate().filter(|it| !it.1.1.is_nan()) {
                 let trusted = confidence[i].min(vicinity.mean(place, labels[i]));
@@ -167,8 +166,12 @@ impl Conditionals {
                     true => trusted.min(1.0 / self.classes as f32),
                     false => (0..3).fold(trusted, |power, _| power * power),
                 };
-                confidence[i] =
-                    if pins[i].is_some() { 1.0 } else { rounded(untrusted + trust * (trusted - untrusted)) };
+                confidence[i] = rounded(untrusted + trust * (trusted - untrusted));
+            }
+        }
+        if self.grid.has_pins() {
+            for ((confidence, pin), &label) in confidence.iter_mut().zip(self.grid.pins(rect)?).zip(labels) {
+                *confidence = if pin.is_some() && Some(label) != self.hole { 1.0 } else { *confidence };
             }
         }
         Ok(confidence)

@@ -100,6 +100,7 @@ impl Destination {
 
 impl Map {
     /// The three bands of a tile's change, pixel by pixel. A pixel that never changes has the date 0, and its class twice.
+    /// A pixel has none if the maps do not bear them out, since a held one lacks its label.
     pub(super) fn decode_change(&self, output: &[u8], tile: Rect, hole: Option<Label>) -> Option<Vec<f32>> {
         let mut labels = self.decode_date(output, tile, 0)?;
         let mut last_changes = Vec::from_iter(labels.iter().map(|&label| (0, label)));
@@ -110,10 +111,19 @@ impl Map {
             }
         }
         let codes = self.legend.code_table();
-        let bands = |((date, from), to): ((u8, Label), Label)| match Some(to) == hole {
+        let bands = |(((date, from), to), unlabeled): (((u8, Label), Label), usize)| match Some(to) == hole
+            || usize::from(date.saturating_sub(1)) < unlabeled
+        {
             true => [f32::NAN; 3],
             false => [date.into(), codes.code(from).into(), codes.code(to).into()],
         };
-        Some(last_changes.into_iter().zip(labels).flat_map(bands).collect())
+        Some(
+            last_changes
+                .into_iter()
+                .zip(labels)
+                .zip(self.decode_unlabeled_dates(output, tile)?)
+                .flat_map(bands)
+                .collect(),
+        )
     }
 }

@@ -20,6 +20,7 @@ mod kept;
 pub(crate) mod network;
 mod offsets;
 mod pins;
+mod priced;
 mod quantise;
 mod rules;
 mod scale;
@@ -49,6 +50,7 @@ pub use guide::Guide;
 pub use holes::Holes;
 pub use kept::{Visit, kept};
 pub use pins::Pins;
+pub use priced::exactly_priced;
 use quantise::Quantiser;
 pub use rules::{Gauge, Previous, Rules};
 use scale::Scale;
@@ -201,6 +203,11 @@ impl Scored {
     pub fn shape(&self) -> Shape {
         let header = &self.raster.header;
         Shape { height: header.height, width: header.width, labels: header.bands.max(2) }
+    }
+
+    /// Whether its scores are logits in whole numbers. However far those lie apart, they mask no class.
+    pub fn has_whole_logits(&self) -> bool {
+        self.raster.header.is_whole && self.kind == ScoreKind::Logits
     }
 
     /// The scores and the guide.

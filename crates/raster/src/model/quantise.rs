@@ -98,13 +98,13 @@ impl Quantiser {
     pub fn log_of(&self, probability: f32) -> f32 {
         let probability =
             if probability < self.least_probability && !self.is_whole { self.least_probability } else { probability };
-        let log = ln_f32(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability });
+        let log = ln_of_any(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability });
         if !self.is_whole & (probability == 0.0) { f32::MIN } else { log }
     }
 
     #[inline(always)]
     fn log(&self, probability: f32) -> f32 {
-        ln_f32(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability }) * self.steps
+        ln_of_any(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability }) * self.steps
     }
 
     #[inline(always)]
@@ -162,6 +162,16 @@ impl Quantiser {
             *score = round_up(if moved == best { steps } else { steps - best + moved }.max(floor) as f32);
         }
     }
+}
+
+/// The logarithm of a float that may be subnormal, as the softmax of logits is that lie over 87 nats apart.
+#[inline(always)]
+fn ln_of_any(value: f32) -> f32 {
+    // The bits of a subnormal float count its least steps, of 2^-149.
+    const LOG_OF_LEAST: f32 = (-149.0 * std::f64::consts::LN_2) as f32;
+    let is_subnormal = (value < f32::MIN_POSITIVE) & (value > 0.0);
+    let log = ln_f32(if is_subnormal { value.to_bits() as i32 as f32 } else { value });
+    if is_subnormal { log + LOG_OF_LEAST } else { log }
 }
 
 /// For what fits. Unlike a cast, a loop over it is vectorised.

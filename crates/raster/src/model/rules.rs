@@ -74,8 +74,8 @@ impl Rules {
         Some(self.score_shift(legend)?.saturating_add_signed(self.gauge.steps.bits()))
     }
 
-    /// The grid with the terms.
-    pub fn apply(
+    /// The grid with the terms of its pixels. A hole that is filled afterwards takes none.
+    pub fn add_terms(
         &self,
         mut grid: Arc<dyn Grid>,
         has_holes: bool,
@@ -103,10 +103,15 @@ impl Rules {
             let previous = previous.transpose()?;
             grid = Arc::new(Ruled { grid, has_holes, biases, previous, rises: Offsets::default() });
         }
-        Ok(match self.score_shift(legend) {
+        Ok(grid)
+    }
+
+    /// That grid with the rules for its borders.
+    pub fn add_borders(&self, grid: Arc<dyn Grid>, has_holes: bool, legend: &Legend) -> Arc<dyn Grid> {
+        match self.score_shift(legend) {
             Some(shift) => Arc::new(Bordered::new(grid, has_holes, legend, self.gauge.edge_cost_max, shift)),
             None => grid,
-        })
+        }
     }
 }
 

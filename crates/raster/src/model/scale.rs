@@ -109,7 +109,7 @@ impl Scored {
 
     /// Whole numbers are used as they are, just as a folder's are.
     fn is_whole(&self) -> bool {
-        self.raster.header.is_whole && self.kind == ScoreKind::Logits && self.has_whole_edges(1.0)
+        self.has_whole_logits() && self.has_whole_edges(1.0)
     }
 
     /// Whether every edge costs whole steps, if a nat has so many.
@@ -120,7 +120,7 @@ impl Scored {
     /// See [`Grid::score_shift`](seamline_model::Grid::score_shift).
     pub(super) fn score_shift(&self) -> u32 {
         self.scale.steps().map_or(0, |steps| {
-            let wanted = if self.legend.has_rules_for_borders() {
+            let wanted = if self.smoothing > 0.0 && self.legend.has_rules_for_borders() {
                 SCORE_SHIFT_WITH_RULES
             } else if steps.is_curved() || (self.smoothing > 0.0 && !self.has_whole_edges(steps.in_one())) {
                 SCORE_SHIFT_WANTED

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use fearless_simd::prelude::*;
-use seamline_grid_labeling::codec::{compress, inflate};
+use seamline_grid_labeling::codec::compress;
 use seamline_model::planes::{Block, Costs, Rim, SIDE};
 use seamline_model::report::Digest;
 use seamline_model::simd::Simd;
@@ -15,7 +15,7 @@ use super::cell::{Cell, Slot};
 use crate::lanes::{LANES, Words, splat, transpose};
 use crate::layout::{Layout, Pixel, Run, Way};
 use crate::model::{BAN, CLIP, Model};
-use crate::output::NO_DATA;
+use crate::output::{NO_DATA, pins_in};
 
 /// A rest's cost is read in 16 bits, which lack so many of a word's.
 pub(super) const ROUGH_BITS: u32 = 8;
@@ -81,8 +81,8 @@ impl<'a> Source<'a> {
     /// Whether it lacks a pin of an earlier input, which had this mask and got these labels, or gives one another class.
     pub fn undoes_pins(&self, mask: &[u8], labels: &[Vec<Label>]) -> bool {
         let (dates, count) = (labels.len(), labels.len() * self.rect.area());
-        let mask = inflate(mask, count.div_ceil(8)).unwrap_or_default();
-        let mut pinned = (0..count).filter(|&at| mask.get(at / 8).is_some_and(|byte| byte >> (at % 8) & 1 == 1));
+        let was_pinned = pins_in(mask, count);
+        let mut pinned = (0..count).filter(|&at| was_pinned[at]);
         pinned.any(|at| self.pins.get(at).copied().flatten() != Some(labels[at % dates][at / dates]))
     }
 

@@ -30,6 +30,8 @@ struct Added<'a> {
     biases: &'a Biases,
     /// Unless the block has none.
     preferences: Option<Stack<'a, f32>>,
+    /// It is absent at the pixels that take the biases, unless all do.
+    exempt: Option<&'a Plane<f32>>,
     top: &'a OnceLock<Box<Plane<f32>>>,
 }
 
@@ -105,6 +107,20 @@ impl Added<'_> {
         self.biases.by_label[usize::from(label)]
     }
 
+    /// What one pixel takes of a bias.
+    #[inline(always)]
+    fn taken(&self, pixel: usize, bias: f32) -> f32 {
+        if self.exempt.is_some_and(|exempt| exempt[pixel] != f32::ABSENT) { 0.0 } else { bias }
+    }
+
+    #[inline(always)]
+    fn add(&self, bias: f32, logits: &mut Plane<f32>) {
+        match self.exempt {
+            None => logits.iter_mut().for_each(|logit| *logit += bias),
+            Some(exempt) => (0..AREA).for_each(|i| logits[i] += if exempt[i] == f32::ABSENT { bias } else { 0.0 }),
+        }
+    }
+
     fn preferred(&self) -> &[Label] {
         self.preferences.as_ref().map_or(&[], |stack| stack.labels)
     }
@@ -141,6 +157,7 @@ impl<'a> Logits<'a> {
         let added = scores.terms.as_ref().map(|terms| Added {
             biases: &terms.biases,
             preferences: terms.preferences.as_ref().map(|it| it.stack(row, column)).filter(|it| !it.labels.is_empty()),
+            exempt: scores.annex.as_ref().and_then(|annex| annex.plane(place, 0)),
             top: &terms.tops[row * scores.extent().width.div_ceil(SIDE) + column],
         });
         Some(Logits { source, added, place })
@@ -204,8 +221,7 @@ impl<'a> Logits<'a> {
                 let slot = self.source.labels().binary_search(&label).ok().map(|slot| slot as u8);
                 self.source.best_of::<S>(slot.as_slice(), into);
                 if let Some(added) = &self.added {
-                    let bias = added.bias(label);
-                    into.iter_mut().for_each(|logit| *logit += bias);
+                    added.add(added.bias(label), into);
                     added.charge(added.preferences.as_ref().and_then(|stack| stack.plane_of(label)), into);
                 }
             },
@@ -225,9 +241,8 @@ impl<'a> Logits<'a> {
                 #[inline(always)]
                 || {
                     self.source.best_of::<S>(slots, &mut own);
-                    into.iter_mut()
-                        .zip(&own)
-                        .for_each(|(best, own)| *best = if own + bias > *best { own + bias } else { *best });
+                    added.add(bias, &mut own);
+                    raise(into, &own);
                 },
             );
         };
@@ -262,6 +277,10 @@ impl<'a> Logits<'a> {
     #[inline(always)]
     pub fn mark_within<S: Simd>(&self, span: f32, is_marked: &mut [bool]) {
         let (added, mut own) = (self.added.as_ref().expect("the block has terms"), [0.0; AREA]);
+        if added.exempt.is_some() {
+            // All labels tie at such a pixel.
+            return is_marked.iter_mut().take(added.biases.by_label.len()).for_each(|is_marked| *is_marked = true);
+        }
         let mut bars = *self.top::<S>(&mut own);
         bars.iter_mut().for_each(|bar| *bar = *bar - span - (bar.abs() + span) * 4.0 * f32::EPSILON);
         for (y, row) in bars.chunks_exact_mut(SIDE).enumerate().filter(|_| self.place.area() < AREA) {
@@ -348,7 +367,9 @@ impl<'a> Logits<'a> {
         let Some(added) = &self.added else { return };
         for (y, logits) in into.chunks_mut(SIDE).take(place.height).enumerate() {
             let row = &labels[(place.top as usize + y) * stride + place.left as usize..][..place.width];
-            logits.iter_mut().zip(row).for_each(|(logit, &label)| *logit += added.bias(label));
+            for ((logit, &label), pixel) in logits.iter_mut().zip(row).zip(y * SIDE..) {
+                *logit += added.taken(pixel, added.bias(label));
+            }
         }
         if let Some(stack) = &added.preferences {
             added.charge(Some(&chosen(stack, place, labels, stride)), into);
@@ -367,7 +388,7 @@ impl<'a> Logits<'a> {
         let Some(added) = &self.added else { return logit };
         let paid =
             |stack: &Stack<'_, f32>| at_least_zero(stack.top()[pixel]) - at_least_zero(stack.value(pixel, label));
-        logit + added.bias(label) - added.preferences.as_ref().map_or(0.0, paid)
+        logit + added.taken(pixel, added.bias(label)) - added.preferences.as_ref().map_or(0.0, paid)
     }
 
     /// The greatest of one pixel.

@@ -19,6 +19,7 @@ macro_rules! with_sheet {
     };
 }
 
+mod annex;
 mod bytes;
 mod costs;
 mod dense;
@@ -41,6 +42,7 @@ pub use self::bytes::ByteLogits;
 use super::{Grid, InputError, Label, Patch, Rect, Remainders, SCORE_SHIFT_MAX, Side, Steps, TOP};
 use crate::simd::Isa;
 use crate::vectorised;
+use annex::Annex;
 pub use costs::{Block, Costs, Limit};
 use costs::{at_least, ceiling_of_words, of_floats, of_words, sum_of_floats};
 pub use dense::exact_costs;
@@ -82,6 +84,8 @@ pub enum Reader {
     Confidence,
     /// One who looks only at the [holes](Scores::holes), so that the edges may have any strengths.
     Holes,
+    /// One who looks only at the holes and the edges, so that the other pixels may have any scores.
+    Edges,
 }
 
 /// What is known of the edges that leave a rectangle. A raster must otherwise read all the files around it for those.
@@ -109,6 +113,7 @@ pub struct Scores {
     /// What they are worked on with.
     pub isa: Isa,
     terms: Option<Terms>,
+    annex: Option<Annex>,
 }
 
 /// The kinds of plane. With bytes and floats, each pixel's best label counts as [`TOP`] steps, and the grid's
@@ -132,6 +137,8 @@ enum Kind {
     Words,
     /// The biases, and whether preferences follow. After those come the values, with their own kind.
     Terms(Vec<f32>, bool),
+    /// An annex follows, and after that any other kind.
+    Annex,
 }
 
 impl Default for Scores {
@@ -229,6 +236,9 @@ impl Planes {
             transpose::<S, u32>((&self.along, width), (&mut across, height + 1), height + 1, width);
             transpose::<S, u32>((&self.across, width + 1), (&mut along, height), height, width + 1);
             with_sheet!(&mut scores.values, sheet => *sheet = sheet.transposed::<S>());
+            if let Some(Annex(sheet)) = &mut scores.annex {
+                *sheet = sheet.transposed::<S>();
+            }
             if let Some(Terms { biases, mut preferences, .. }) = scores.terms.take() {
                 if let Some(sheet) = &mut preferences {
                     *sheet = sheet.transposed::<S>();
@@ -271,6 +281,7 @@ impl Planes {
             values = XxHash3_64::oneshot_with_seed(values, cast_slice(&logits.logits()[..]));
         }
         values = self.scores.terms.as_ref().map_or(values, |terms| terms.hash(values));
+        values ^= self.scores.annex.as_ref().map_or(0, |annex| annex.0.hash());
         XxHash3_64::oneshot(cast_slice(&[values, across, along]))
     }
 
@@ -326,11 +337,16 @@ impl Planes {
     pub fn bytes(&self) -> usize {
         self.scores.values.bytes()
             + self.scores.terms.as_ref().map_or(0, Terms::bytes)
+            + self.scores.annex.as_ref().map_or(0, |annex| annex.0.bytes())
             + (self.across.capacity() + self.along.capacity()) * size_of::<u32>()
     }
 
     /// Appends them to `bytes`, without what their grid says of itself.
     pub fn encode(&self, bytes: &mut Vec<u8>) {
+        if let Some(Annex(sheet)) = &self.scores.annex {
+            bytes.extend(postcard::to_stdvec(&Kind::Annex).expect("a kind can be encoded"));
+            sheet.encode(bytes);
+        }
         if let Some(Terms { biases, preferences, .. }) = &self.scores.terms {
             let kind = Kind::Terms(biases.by_label.clone(), preferences.is_some());
             bytes.extend(postcard::to_stdvec(&kind).expect("a kind can be encoded"));
@@ -352,7 +368,11 @@ impl Planes {
         let (Rect { height, width, .. }, labels) = (rect, grid.shape().labels);
         let take_kind =
             |bytes: &mut &[u8]| postcard::take_from_bytes(bytes).ok().map(|(kind, rest)| (kind, *bytes = rest).0);
-        let (kind, terms) = match take_kind(bytes)? {
+        let (annex, kind) = match take_kind(bytes)? {
+            Kind::Annex => (Annex::of(Sheet::decode(bytes, height, width, labels)?), take_kind(bytes)?),
+            kind => (None, kind),
+        };
+        let (kind, terms) = match kind {
             Kind::Terms(biases, has_preferences) if biases.len() == labels => {
                 let terms = Terms::decode(biases, has_preferences, bytes, rect)?;
                 (take_kind(bytes)?, Some(terms))
@@ -366,10 +386,10 @@ impl Planes {
             }
             Kind::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels + 1)?, steps),
             Kind::Words if terms.is_none() => Values::Words(Sheet::decode(bytes, height, width, labels)?, grid.remainders()),
-            Kind::Words | Kind::Terms(..) => return None,
+            Kind::Words | Kind::Terms(..) | Kind::Annex => return None,
         }))?;
         let mut planes = Planes {
-            scores: Scores { labels, score_shift: grid.score_shift(), values, isa, terms },
+            scores: Scores { labels, score_shift: grid.score_shift(), values, isa, terms, annex },
             ..Planes::default()
         };
         planes.resize_edges(rect);
@@ -405,7 +425,7 @@ impl Values {
 impl Scores {
     /// Without terms.
     pub fn new(labels: usize, score_shift: u32, values: Values, isa: Isa) -> Scores {
-        Scores { labels, score_shift, values, isa, terms: None }
+        Scores { labels, score_shift, values, isa, terms: None, annex: None }
     }
 
     /// Their pixels, from row 0 and column 0.
@@ -437,7 +457,7 @@ impl Scores {
             count if count == sources.len() => Some(vectorised!(first.isa, _S => Terms::gather(rect, &terms))?),
             _ => return None,
         };
-        Some(Scores { values, terms, ..*first })
+        Some(Scores { values, terms, annex: Annex::gather(rect, sources), ..*first })
     }
 
     /// Copies the planes that they share with others, which can then be freed.
@@ -462,10 +482,14 @@ impl Scores {
         }
     }
 
-    /// Gives some such holes data, with the same score for all labels, which stands for 0. Terms come afterwards.
+    /// Gives some such holes data, with the same score for all labels, which stands for 0. They take no bias
+    /// that has been added already.
     pub fn fill(&mut self, holes: &[usize]) {
-        assert!(self.terms.is_none(), "holes are filled before terms are added");
         if !holes.is_empty() {
+            if let Some(terms) = self.terms.take() {
+                self.terms = Some(Terms::new(terms.biases, terms.preferences, self.extent()));
+                self.annex = Annex::exempting(self.annex.take(), self.extent(), holes);
+            }
             with_sheet!(&mut self.values, sheet => *sheet = sheet.overwritten(self.labels, holes.iter().map(|&pixel| (pixel, (0, Zeroable::zeroed()))), Zeroable::zeroed()));
         }
     }

@@ -7,6 +7,9 @@ use super::sheet::SIDE;
 use super::{Scores, Values};
 use crate::grid::{Label, Rect, power_of_two};
 
+/// Only the stand-in for minus infinity, or a mask, costs a pixel so many units. Sums of lesser costs have room in 128 bits.
+const RULED_OUT_UNITS: f64 = (1u128 << 76) as f64;
+
 impl Scores {
     /// The block that holds a pixel, and the pixel's place in its planes.
     fn block_around(&self, y: usize, x: usize) -> (Rect, usize) {
@@ -34,27 +37,31 @@ impl Scores {
     }
 
     /// As [`Planes::cost_of`](super::Planes::cost_of), for some pixels of one row that all have one label.
-    /// It saturates if the label is ruled out, which a logit is that lies `masked` or more below its pixel's best.
-    pub fn cost_of_run(&self, y: usize, columns: Range<usize>, label: Label, masked: f64) -> u64 {
-        let (units, mut sum) = (power_of_two(self.unit_bits()), 0u64);
+    /// `None` if the label is ruled out at one of them, which a logit is that lies `masked` or more below its pixel's best.
+    pub fn cost_of_run(&self, y: usize, columns: Range<usize>, label: Label, masked: f64) -> Option<u128> {
+        let (units, mut sum) = (power_of_two(self.unit_bits()), 0);
+        let in_units = |cost: f64| (cost * units < RULED_OUT_UNITS).then(|| (cost * units).ceil() as u128);
         for block in columns.start / SIDE..columns.end.div_ceil(SIDE) {
             let own = columns.start.max(block * SIDE)..columns.end.min((block + 1) * SIDE);
             let (place, first) = self.block_around(y, own.start);
             let pixels = first..first + own.len();
-            sum = match (&self.values, Logits::of(self, place)) {
+            sum += match (&self.values, Logits::of(self, place)) {
                 (Values::Words(sheet, remainders), _) => {
                     let stack = sheet.stack(y / SIDE, block);
-                    let cost =
-                        |at: usize| remainders.cost_max(stack.top()[at], stack.value(at, label), self.score_shift);
-                    pixels.map(cost).fold(sum, u64::saturating_add)
+                    let clipped = self.annex.as_ref().and_then(|annex| annex.plane(place, label));
+                    let cost = |at: usize| {
+                        let cost = remainders.cost_max(stack.top()[at], stack.value(at, label), self.score_shift);
+                        let excess = clipped.map_or(Some(0), |plane| in_units(plane[at].max(0.0).into()))?;
+                        (cost < u64::MAX).then(|| u128::from(cost) + excess)
+                    };
+                    pixels.map(cost).sum::<Option<u128>>()?
                 }
                 (_, logits) => {
                     let costs = pixels.filter_map(|pixel| Some(self.shortfall(logits.as_ref()?, pixel, label)));
-                    let in_units = |cost: f64| if cost < masked { (cost * units).ceil() as u64 } else { u64::MAX };
-                    costs.map(in_units).fold(sum, u64::saturating_add)
+                    costs.map(|cost| in_units(cost).filter(|_| cost < masked)).sum::<Option<u128>>()?
                 }
             };
         }
-        sum
+        Some(sum)
     }
 }

@@ -6,6 +6,7 @@
 //!
 //! These are sums of 32-bit floats, in that order. A preference is at least 0, and only a label that has one somewhere
 //! in a block has a plane there. [`Logits`](super::logits::Logits) works the sum out for whoever reads a block.
+//! A pixel that is [filled](Scores::fill) later takes no bias.
 
 use std::sync::{Arc, OnceLock};
 
@@ -169,7 +170,8 @@ impl Scores {
             let preferences = terms.preferences.as_ref().map(|sheet| sheet.outside_holes(&values));
             Terms::new(terms.biases.clone(), preferences, values.extent())
         });
-        Scores { values, terms, ..*self }
+        let scores = Scores { values, terms, annex: None, ..*self };
+        Scores { annex: self.annex.as_ref().and_then(|annex| annex.outside(&scores.holes())), ..scores }
     }
 
     /// What the terms add to the best scores of all pixels with data, in the units of an [offset](crate::Grid::offset).

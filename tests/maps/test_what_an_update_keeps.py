@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import zarr
+from rasterio.transform import Affine
 
 import jobs
 import rasters
@@ -76,3 +77,19 @@ def test_the_confidence_and_the_trust_follow_a_change_just_outside_the_map(part)
     assert np.nanmax(abs(expected[1] - trust_before)) > 0.5
     for found, fresh in zip(measures, expected, strict=True):
         assert np.nanmax(abs(found - fresh)[labels == fresh_labels]) <= 0.0004
+
+
+def test_a_withdrawn_file_is_gone_although_the_mosaic_begins_elsewhere():
+    def fly(left, width):
+        place = Affine(1, 0, 500_000 + left, 0, -1, 4_100_000)
+        bands = logits(abs(left), 64, width)
+        rasters.write(f"flights/{left}.tif", bands, transform=place, nodata=np.nan, photometric="minisblack")
+
+    Path("flights").mkdir()
+    for left in range(0, 2048, 512):
+        fly(left, 512)
+    command = "label", "flights/*.tif", *ALONE, "--tile=64", "--bbox=500000,4099936,502048,4100000", "-o", "map.tif"
+    rasters.run(*command)
+    Path("flights/1024.tif").unlink(), fly(-1024, 1024)
+    assert rasters.run(*command, "--update")["update"]["changed_tiles"] <= 10
+    assert np.array_equal(np.flatnonzero((rasters.read("map.tif") == 255).all(0)), np.arange(1024, 1536))

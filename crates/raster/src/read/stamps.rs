@@ -98,10 +98,16 @@ impl Stamps {
 }
 
 impl Raster {
-    /// One for each of its files. This reads none of them.
+    /// One for each of its files, and one for the ground that its rows and columns are counted from. This reads no file.
     pub fn stamps(&self) -> Result<Stamps, InputError> {
+        let everywhere = Rect { top: 0, left: 0, height: usize::MAX, width: usize::MAX };
+        let origin = (everywhere, Stamp::of(&self.header.georef.transform).into());
+        Ok(Stamps::of_parts(self.file_stamps()?.iter().chain([origin])))
+    }
+
+    fn file_stamps(&self) -> Result<Stamps, InputError> {
         if let Some(warp) = &self.version.warp {
-            return warp.stamps(Raster::stamps);
+            return warp.stamps(Raster::file_stamps);
         }
         if self.version.manifest.is_none() {
             let whole = (self.header.extent(), Stamp::of(&(self.version.stamp, self.view)).into());

@@ -1,6 +1,7 @@
 """The `--state` folders of earlier releases still give what they have saved. tests/corpus has them."""
 
 import itertools
+import json
 import shutil
 from pathlib import Path
 
@@ -58,6 +59,17 @@ def test_another_command_is_not_given_the_old_result(expected, change):
     process = jobs.run(*expected["label"]["command"].replace(*change).split(), "--state", "state/label", "-o", "x.npy")
     reason = "other settings" if has_this_engine(expected) else "may differ"
     assert process.returncode == 2 and reason in process.stderr and not Path("x.npy").exists()
+
+
+@pytest.mark.parametrize("field", [{"bias": 3}, {"smoothing": 0.5}])
+@every_release
+def test_a_legend_that_has_gained_a_field_is_not_given_the_old_result(release, expected, field, tmp_path):
+    spec, legend = Path("state/raster/job.json"), Path("inputs/legend.json")
+    spec.write_text(spec.read_text().replace(f"/var/corpus/{release}", str(tmp_path)))
+    classes = json.loads(legend.read_text())["classes"]
+    legend.write_text(json.dumps({"classes": [classes[0] | field, *classes[1:]]}))
+    process = jobs.run(*expected["raster"]["command"].split(), "--state", "state/raster", "-o", "x.npy")
+    assert process.returncode == 2 and "holds a job" in process.stderr and not Path("x.npy").exists()
 
 
 @every_release

@@ -144,7 +144,7 @@ class Job:
         progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
-        places = places_of(output, confidence, trust_map)
+        places = places_of(output, confidence, trust_map, change=change)
         return self._fetch(places, output, window, (confidence, trust_map), overwrite, progress, change)
 
     def _fetch(

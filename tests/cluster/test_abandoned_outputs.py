@@ -40,7 +40,9 @@ def test_a_job_that_ends_early_publishes_both_outputs_or_neither(folders, tmp_pa
         later = end == "cancelled for another" and detach(3)
         healed.set()
         rig.until(lambda: cluster.status(job)["state"] in ("done", "failed", "cancelled"), "the end")
-        assert cluster.status(job)["output"]["published"] == is_committed
+        status = cluster.status(job)
+        state = "done" if is_committed else "failed" if end == "refused" else "cancelled"
+        assert (status["state"], status["output"]["published"]) == (state, is_committed)
         assert (b"the only copy" in store.files().values()) == (end == "refused")
         if later:
             rig.until(lambda: cluster.status(later)["state"] == "done", "the later job")

@@ -8,7 +8,7 @@ use seamline_region_graphs as regions;
 use serde::{Deserialize, Serialize};
 
 use crate::goal::{Goal, Settings, complete};
-use crate::update::{FetchBlob, IS_NAMED, PARENT_DIGEST, SeriesUpdate, UPDATE, Update};
+use crate::update::{ASKED, FetchBlob, IS_NAMED, PARENT_DIGEST, SeriesUpdate, UPDATE, Update};
 use crate::{About, Form, Model, Opened};
 
 /// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
@@ -58,8 +58,9 @@ impl Task {
                 let Some(plan) = config.remove(UPDATE) else {
                     return complete(&config, "label a grid").map(Task::LabelGrid);
                 };
-                let mut parts =
-                    Settings::from_iter([PARENT_DIGEST, IS_NAMED].iter().flat_map(|&key| config.remove_entry(key)));
+                let mut parts = Settings::from_iter(
+                    [PARENT_DIGEST, IS_NAMED, ASKED].iter().flat_map(|&key| config.remove_entry(key)),
+                );
                 parts.extend([("config".into(), config.into()), ("plan".into(), plan)]);
                 complete(&parts, "update a map").map(Task::UpdateGrid)
             }
@@ -126,16 +127,6 @@ impl Task {
     pub fn afresh(&self) -> Task {
         let labeling = self.label_config().map(Task::LabelGrid).or(self.series_config().map(Task::LabelSeries));
         labeling.unwrap_or_else(|| self.clone())
-    }
-
-    /// If it is an update, this makes the settings of another update of the same map its own.
-    pub fn in_place_of(&self, mut settings: Settings) -> Option<Settings> {
-        match self {
-            Task::UpdateGrid(update) => return Some(update.in_place_of(settings)),
-            Task::UpdateSeries(update) => settings.insert(UPDATE.into(), serde_json::json!(update.plan)),
-            _ => return None,
-        };
-        Some(settings)
     }
 
     /// What a grid's scores are divided by in the bound that it reports.

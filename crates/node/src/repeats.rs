@@ -43,7 +43,13 @@ impl Service {
         }
         let key = key_of(&self.user.claim(request.priority)?, request);
         let Some(job) = self.job_with_key(key).await? else { return Ok(None) };
-        let description = self.prepare(request.clone(), Intent::Check).await?.description;
+        let description = match self.prepare(request.clone(), Intent::Check).await {
+            // A job outlives its input.
+            Err(Error::Invalid(_) | Error::Unreadable(_)) if RequestHashes::of(request).have_the_words_of(&job) => {
+                return Ok(Some(job));
+            }
+            checked => checked?.description,
+        };
         let hashes: RequestHashes = serde_json::from_slice(&description).unwrap_or_default();
         match hashes.compare(&job) {
             Likeness::Same => Ok(Some(job)),
@@ -69,7 +75,9 @@ impl Service {
         let status = match self.submit_with_usual_lifetime(request.clone(), usual).await {
             Ok(job) => return Ok(job),
             Err(refusal) => match self.repeated_job(&request, refusal).await {
-                Err(refusal @ Error::Invalid(_)) => self.repeated_once_opened(&request).await?.ok_or(refusal)?,
+                Err(refusal @ (Error::Invalid(_) | Error::Unreadable(_))) => {
+                    self.repeated_once_opened(&request).await?.ok_or(refusal)?
+                }
                 repeated => repeated?,
             },
         };

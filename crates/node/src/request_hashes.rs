@@ -17,6 +17,9 @@ pub(crate) struct RequestHashes {
     files_hash: Option<String>,
     /// That of their content, if it has uploaded that.
     upload_hash: Option<String>,
+    /// That of its name and of how it is read, if the client has only named it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name_hash: Option<String>,
     /// See [`seamline_job::About::data_and_start`]. It is known once the model has been opened.
     #[serde(skip_serializing_if = "Option::is_none")]
     data_and_start: Option<(String, Option<String>)>,
@@ -92,6 +95,7 @@ impl RequestHashes {
             output_hash: request.output.as_ref().map(hash_of),
             files_hash,
             upload_hash,
+            name_hash: matches!(request.model, Input::Named(_)).then(|| hash_of(&(&request.model, &request.reading))),
             data_and_start: None,
             found: None,
         }
@@ -115,6 +119,14 @@ impl RequestHashes {
         };
         (now, &self.task_hash, &self.output_hash) == (then, &first.task_hash, &first.output_hash)
             && done(job).is_some_and(|done| done["weights_digest"] == **start)
+    }
+
+    /// Whether the request names its model in the very words of the job's.
+    pub fn have_the_words_of(&self, job: &JobStatus) -> bool {
+        let first: RequestHashes = serde_json::from_slice(&job.description).unwrap_or_default();
+        self.name_hash.is_some()
+            && (&self.name_hash, &self.task_hash, &self.output_hash)
+                == (&first.name_hash, &first.task_hash, &first.output_hash)
     }
 
     /// Whether they tell anything of the model.

@@ -4,7 +4,8 @@
 //! read the last number --> claim --> write the parts --> commit --> install --> collect
 //! ```
 //!
-//! The log's one primitive is to create the next record if it is absent. No clock takes part.
+//! The log's one primitive is to create the next record if it is absent. No clock takes part, but for
+//! [one writer](Log::position_at) who would otherwise have no safe place.
 //!
 //! 1. A writer first of all reads the log's last number. Once its request is valid, it appends a *claim*.
 //! 2. It writes its version's parts into folders of its own, or to names at OUT that no reader uses, from any number of
@@ -21,6 +22,7 @@
 //! | `storage`, `disk`, `objects` | What the two kinds of storage do in their own ways, above all the install |
 //! | `zarr` | The names and the metadata by which no reader of a Zarr mixes two versions |
 //! | `log` | Reading and appending records |
+//! | `answers` | What has ever been committed, by which a repeated command is known |
 //! | `upkeep` | Finishing an install |
 //! | `removal`, `indexes` | Deleting what has expired, unless it was edited or some `.vrt` shows it |
 //! | `draft` | One writer's way from its claim to its commit, and whose files it may replace |
@@ -36,6 +38,7 @@
 
 #![forbid(unsafe_code)]
 
+mod answers;
 mod authorship;
 mod disk;
 mod draft;
@@ -58,6 +61,7 @@ mod upkeep;
 mod versions;
 mod zarr;
 
+pub use answers::{Answer, Step};
 pub use authorship::Authorship;
 pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};

@@ -1,6 +1,7 @@
 //! Reads and appends the records of one output. No record is ever changed or removed, so a late request finds its
 //! number taken.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use crate::files::Files;
 use crate::layout::{HIDDEN, Layout, number_in};
 use crate::objects::Objects;
 use crate::state::{Author, DraftId, Folder, KeptId, Position, State, Version};
-use crate::storage::{FreeNames, Plan, Storage, both, each};
+use crate::storage::{Detail, FreeNames, Plan, Storage, both, each};
 use crate::{files, random};
 
 /// That of every record that is written. What an earlier reader would get wrong is added as a [feature](Record::requires).
@@ -77,6 +78,9 @@ pub(crate) enum Event {
         seen: Position,
         author: Author,
         key: String,
+        /// Milliseconds since 1970 by its writer's clock. See [`Log::position_at`].
+        #[serde(default)]
+        time: u64,
     },
     Withdrawal,
     Placing,
@@ -184,6 +188,18 @@ impl Log {
         name.iter().any(|part| part.eq_ignore_ascii_case(HIDDEN))
     }
 
+    /// The names in a folder, with those of outputs that have nothing but their logs just now.
+    pub fn names_in(folder: &str) -> io::Result<BTreeSet<String>> {
+        let folder = Place::parse(folder).map_err(io::Error::other)?;
+        let (shown, logged) = both(2, || folder.entries(), || folder.join(HIDDEN).entries())?;
+        Ok(shown.into_iter().chain(logged).collect())
+    }
+
+    /// Whether any map lies at OUT.
+    pub fn has_map(&self) -> Result<bool, OutputError> {
+        Ok(files::has_map(&self.shown(&self.tail, Detail::Sizes).map_err(|cause| self.failed(cause))?))
+    }
+
     /// OUT. If it was named by a symbolic link, this is the target.
     pub fn place(&self) -> &Place {
         &self.layout.out
@@ -197,6 +213,20 @@ impl Log {
     /// Its last number.
     pub fn position(&self) -> Position {
         self.tail.at
+    }
+
+    /// The last number before the claims that are dated after this time. It is for a writer who could not read the log when
+    /// it began. A wrong clock can cost that writer its turn, and never lets it replace more than [`Log::position`] would.
+    pub fn position_at(&self, time: u64) -> Result<Position, OutputError> {
+        let mut position = self.position();
+        for number in (1..=position.number).rev() {
+            match self.record(number).map_err(|cause| self.failed(cause))?.map(|record| record.event) {
+                Some(Event::Claim { time: claimed, .. }) if claimed > time => position.number = number - 1,
+                Some(Event::Claim { .. }) | None => break,
+                Some(_) => {}
+            }
+        }
+        Ok(position)
     }
 
     /// Its last version.

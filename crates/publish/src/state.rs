@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::answers::Answers;
+
 /// A deletion is tried again until so many later installs have let versions expire.
 const EXPIRIES_MAX: usize = 4;
 
@@ -176,6 +178,8 @@ pub(crate) struct State {
     /// How many files each kept Zarr had. Its readers would take a chunk that is lost for nodata.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub file_counts: Vec<(KeptId, usize)>,
+    #[serde(default, skip_serializing_if = "Answers::is_empty")]
+    pub answers: Answers,
 }
 
 impl State {
@@ -244,7 +248,11 @@ impl State {
             (Displaced::Nothing, old) => next.pin(old.as_ref()),
             (_, old) => next.retain(self.current.as_ref().expect("there is a commit").displaces(), old.as_ref()),
         }
-        next.current.as_mut().expect("there is a commit").stamps = stamps;
+        let version = next.current.as_mut().expect("there is a commit");
+        if stamps.is_none() {
+            next.answers.lose(version.commit);
+        }
+        version.stamps = stamps;
         next
     }
 

@@ -39,7 +39,7 @@ pub fn fetch(
         let claim = |best: &BestView| {
             if best.model.map.dates.is_some() {
                 // Only now is it known what its maps are called.
-                (to, *beginning) = (to.clone().for_model(&best.model), None);
+                to = to.clone().for_model(&best.model);
                 to.make_folders();
             }
             to.window = window.map(|window| window.within(&best.model)).transpose()?;
@@ -47,6 +47,7 @@ pub fn fetch(
             if in_place.is_some() {
                 return Err(Failure::Failed("the update has been written already".into()));
             }
+            to.check_not_updated(&client.step_of(&best.status), best.answer())?;
             let beginning = beginning.take().unwrap_or_else(|| Beginning::now(&to));
             let mut draft = to.draft(beginning, &best.task, &best.model)?;
             let only_map = Destination { confidence: None, trust_map: None, ..to.clone() };

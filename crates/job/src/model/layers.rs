@@ -34,12 +34,6 @@ impl InputLayer {
         matches!(self.role, Role::Model | Role::Guide)
     }
 
-    /// Tells one state of those among some layers from another.
-    pub fn digest_of_named(layers: &[InputLayer]) -> String {
-        let bytes = postcard::to_stdvec(&Vec::from_iter(layers.iter().filter(|layer| layer.can_be_named())));
-        format!("{:.32}", blake3::hash(&bytes.expect("it is plain data")).to_hex())
-    }
-
     pub(super) fn of_image(
         role: Role,
         file: &ImageFile,

@@ -7,14 +7,15 @@ use seamline_io::OutputError;
 use seamline_publish::{Claim, Group, Log, Position, Standing, Terms, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::dated::DatedLogs;
 use super::{Destination, Draft};
-use crate::{About, Task};
+use crate::{About, DATE, Task};
 
 /// The logs as a command has read them. It does that first of all, since to open a model or to reach a cluster may take
 /// hours, and the result of a command that begins meanwhile must stay.
 ///
 /// If one cannot be read, that is told with the [draft](Destination::draft), after any fault of the model's.
-pub struct Beginning(Result<Vec<Log>, OutputError>);
+pub struct Beginning(Result<Vec<Log>, OutputError>, Option<Result<DatedLogs, OutputError>>);
 
 /// The last number of each log, as a job's client has read it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,9 +36,18 @@ impl Positions {
 }
 
 impl Beginning {
-    /// This writes nothing.
+    /// This writes nothing. If OUT is still a pattern, it reads the log of every date that has one.
     pub fn now(to: &Destination) -> Beginning {
-        Beginning(to.paths().map(Log::read).collect())
+        let dated = DatedLogs::now(&to.path);
+        Beginning(to.paths().skip(usize::from(dated.is_some())).map(Log::read).collect(), dated)
+    }
+
+    /// Those of the destination's paths, now that its dates are known.
+    fn into_logs(self, to: &Destination) -> Result<Vec<Log>, OutputError> {
+        let Beginning(others, Some(dated)) = self else { return self.0 };
+        let mut dated = dated?;
+        let maps = to.paths().take(1 + to.later.len()).map(|path| dated.take(path));
+        maps.chain(others?.into_iter().map(Ok)).collect()
     }
 
     /// That of OUT.
@@ -46,6 +56,9 @@ impl Beginning {
     }
 
     pub(crate) fn logs(&self) -> Result<&[Log], OutputError> {
+        if self.1.is_some() {
+            return Err(OutputError::Unusable(format!("{DATE} is for a series; give an input for each date")));
+        }
         self.0.as_deref().map_err(|error| OutputError::Unusable(error.to_string()))
     }
 }
@@ -53,14 +66,14 @@ impl Beginning {
 impl Draft {
     /// That of its command, if it has not been announced.
     pub fn beginning(&mut self) -> Beginning {
-        Beginning(Ok(self.versions().map(|version| version.log.clone()).collect()))
+        Beginning(Ok(self.versions().map(|version| version.log.clone()).collect()), None)
     }
 }
 
 impl Destination {
     /// Makes sure, before any work, that a command can write the result of this task here.
-    pub fn draft(&self, Beginning(logs): Beginning, task: &Task, model: &About) -> Result<Draft, OutputError> {
-        self.checked(logs, &Writer::default(), task, model)
+    pub fn draft(&self, beginning: Beginning, task: &Task, model: &About) -> Result<Draft, OutputError> {
+        self.checked(beginning.into_logs(self), &Writer::default(), task, model)
     }
 
     fn checked(
@@ -75,6 +88,10 @@ impl Destination {
         draft.check(model).map(|()| draft)
     }
 
+    fn logs(&self) -> Result<Vec<Log>, OutputError> {
+        self.paths().map(Log::read).collect()
+    }
+
     fn versions(&self, logs: Vec<Log>, writer: &Writer) -> Vec<seamline_publish::Draft> {
         let terms = Terms { writer: writer.clone(), overwrite: self.overwrite };
         logs.into_iter().map(|log| seamline_publish::Draft::new(log, terms.clone())).collect()
@@ -82,12 +99,17 @@ impl Destination {
 
     /// Reads the logs for a job that is yet to be submitted, and writes nothing.
     pub fn positions(&self) -> Result<Positions, OutputError> {
-        Ok(Positions(Beginning::now(self).0?.iter().map(Log::position).collect()))
+        Ok(Positions(self.logs()?.iter().map(Log::position).collect()))
+    }
+
+    /// The same as they [were](Log::position_at) at an earlier time.
+    pub fn positions_at(&self, time: u64) -> Result<Positions, OutputError> {
+        self.logs()?.iter().map(|log| log.position_at(time)).collect::<Result<_, _>>().map(Positions)
     }
 
     /// Refuses what a [claim](Destination::claim) would, and appends nothing.
     pub fn check(&self, writer: &Writer, task: &Task, model: &About) -> Result<(), OutputError> {
-        self.checked(Beginning::now(self).0, writer, task, model).map(drop)
+        self.checked(self.logs(), writer, task, model).map(drop)
     }
 
     /// Gives a job that is being submitted its place in the order of writers. A claim that is never used stops nobody.
@@ -98,7 +120,7 @@ impl Destination {
         task: &Task,
         model: &About,
     ) -> Result<Claims, OutputError> {
-        let mut draft = self.checked(Beginning::now(self).0, writer, task, model)?;
+        let mut draft = self.checked(self.logs(), writer, task, model)?;
         let seen = || seen.iter().copied().chain(std::iter::repeat(Position::default()));
         draft.versions().zip(seen()).try_for_each(|(version, seen)| version.check_in_time(seen))?;
         Group::claim(seen().zip(draft.versions()))?;

@@ -85,9 +85,6 @@ pub(crate) struct Index {
     /// The tiles that updates with named changes have solved since the model's and the guide's layers were recorded.
     #[serde(default)]
     pub unversioned: TileSet,
-    /// After such an update, the [digest](InputLayer::digest_of_named) of the files that it has looked at.
-    #[serde(default)]
-    pub named_digest: Option<String>,
     #[serde(skip)]
     pub top: Top,
 }
@@ -141,7 +138,6 @@ impl Index {
             digests: Default::default(),
             layers: None,
             unversioned: TileSet::default(),
-            named_digest: None,
             top: Top::Unproved,
         }
     }
@@ -165,7 +161,6 @@ impl Index {
     /// Keeps the parent's versions of the model's and the guide's files, after an update with named changes that has solved
     /// these tiles. So the next update without any still finds what the user has left out.
     pub fn inherit_versions(&mut self, parent: &Index, solved: impl Iterator<Item = TileId>) {
-        self.named_digest = self.layers.as_deref().map(InputLayer::digest_of_named);
         self.unversioned = BTreeSet::from_iter(parent.unversioned.iter().chain(solved)).into_iter().collect();
         self.layers = self.layers.take().zip(parent.layers.as_ref()).map(|(own, old)| {
             let inherited = old.iter().filter(|layer| layer.can_be_named()).cloned();

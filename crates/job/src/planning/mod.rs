@@ -46,8 +46,6 @@ pub struct Planned {
     pub undone_pins: Vec<Rect>,
     /// Whether the model's numbers need another quantum than the parent's, so that every tile wakes.
     pub is_outdated: bool,
-    /// Whether the inputs are known to be those of the parent.
-    pub has_same_inputs: bool,
     /// Whether the parent's proof lacks the versions of its inputs, so that every tile is read.
     pub lacks_versions: bool,
 }
@@ -72,7 +70,6 @@ struct Scope {
     is_outdated: bool,
     /// Whether it goes by the user's word.
     is_named: bool,
-    has_same_inputs: bool,
     suspects: BTreeSet<TileId>,
     debtors: BTreeSet<TileId>,
     /// Whether every tile must be read, for its offset.
@@ -140,7 +137,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;
     }
     let digest = reported.merge(missing_digest(&parent, &index, proof.total(&TileSet::default()), threads)?);
-    let Scope { grid, is_outdated, is_named, has_same_inputs, suspects, debtors, recounts, heirs } = scope;
+    let Scope { grid, is_outdated, is_named, suspects, debtors, recounts, heirs } = scope;
     let read_first = if recounts { (0..tiling.tiles()).map(TileId).collect() } else { suspects.clone() };
 
     let cause = |tile| Cause { is_suspect: suspects.contains(&tile), is_outdated, is_in_debt: debtors.contains(&tile) };
@@ -167,7 +164,7 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     settings.extend((!index.keeps_masks).then(|| (PARENT_DIGEST.into(), reported.to_string().into())));
     settings.extend(is_named.then(|| (IS_NAMED.into(), true.into())));
     let (blobs, lacks_versions) = (batches.concat(), index.layers.is_none());
-    Ok((model, Planned { settings, blobs, undone_pins, is_outdated, has_same_inputs, lacks_versions }))
+    Ok((model, Planned { settings, blobs, undone_pins, is_outdated, lacks_versions }))
 }
 
 fn config_for<E: From<InputError> + From<OutputError>>(
@@ -279,16 +276,10 @@ impl<'a> Proof<'a> {
         let may_fill = layers.iter().any(|layer| [Role::Pins, Role::Previous].contains(&layer.role));
         let has_other_model = !index.fills_holes && about.map.has_holes && may_fill;
         let old = index.layers.as_deref().filter(|_| !is_outdated && !has_other_model);
-        let differing = |named| old.map_or_else(all, |old| suspects(tiling, model.corner(), [old, layers], named));
-        let mut suspects = differing(named);
-        let is_as_last_named = || index.named_digest == Some(InputLayer::digest_of_named(layers));
-        let has_same_inputs = match named {
-            Some(_) => suspects.is_empty() || (is_as_last_named() && differing(Some(&[])).is_empty()),
-            None => {
-                suspects.extend(index.unversioned.iter());
-                suspects.is_empty()
-            }
-        };
+        let mut suspects = old.map_or_else(all, |old| suspects(tiling, model.corner(), [old, layers], named));
+        if named.is_none() {
+            suspects.extend(index.unversioned.iter());
+        }
         // An upload gives the offset of each of its cells to one tile, which is the right one only if tiles are whole cells.
         let is_regular = config.tile.is_multiple_of(256) || (config.tile.is_power_of_two() && config.tile >= 32);
         let recounts = !is_regular && !model.files().is_empty();
@@ -299,7 +290,7 @@ impl<'a> Proof<'a> {
         let heirs = widened(tiling, heirs, about.map.merging_reach().div_ceil(tiling.edge()));
         self.read(heirs.iter().flat_map(|&tile| tiling.neighbours(tile)).map(|(_, other)| other))?;
         let is_named = named.is_some() && old.is_some();
-        Ok(Scope { grid, is_outdated, is_named, has_same_inputs, suspects, debtors, recounts, heirs })
+        Ok(Scope { grid, is_outdated, is_named, suspects, debtors, recounts, heirs })
     }
 
     /// Reads the sections of some tiles.

@@ -6,7 +6,7 @@ use seamline_publish::Log;
 
 use super::{Planned, refusals};
 use crate::model::Packed;
-use crate::output::{Index, RUN, name_of_last_answer, solution};
+use crate::output::{Index, RUN, solution};
 use crate::update::{SeriesPlan, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
 
@@ -54,7 +54,7 @@ pub fn plan_series_update<E: From<InputError> + From<OutputError>>(
         sections.insert(corner, own.iter().map(|blob| blake3::hash(blob).to_string()).collect());
         blobs.extend(own);
     }
-    let answer = name_of_last_answer(&parent.version.about).ok_or_else(no_solution)?.into();
+    let answer = parent.version.answer().ok_or_else(no_solution)?.into();
     let plan = SeriesPlan { version: parent.version.number, answer, section_side: index.section_side as u64, sections };
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
     Ok((model, Planned { settings, blobs, ..Planned::default() }))

@@ -1,5 +1,6 @@
 //! An update as a job: the few tiles that take part in it, and the blobs in which they find what they inherit.
 
+mod asked;
 mod members;
 pub(crate) mod section;
 mod series;
@@ -15,6 +16,7 @@ use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::model::Packed;
+pub(crate) use asked::ASKED;
 pub(crate) use members::{Members, TileSet};
 pub(crate) use series::SeriesPlan;
 pub use series::SeriesUpdate;
@@ -42,6 +44,8 @@ pub struct Update {
     /// Whether its user has named what has changed, so that the model's and the guide's other files were not looked at.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_named: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    asked: Option<asked::Asked>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,11 +87,11 @@ fn fetch_joined(fetch: &FetchBlob, names: &[String]) -> Result<Bytes, InputError
 }
 
 impl Update {
-    /// Makes the settings of another update of the same map those of this one.
-    pub(crate) fn in_place_of(&self, mut settings: crate::Settings) -> crate::Settings {
+    /// Adds to a command's settings all that planning has added to this update's.
+    fn with_its_plan(&self, mut settings: crate::Settings) -> crate::Settings {
         settings.insert(UPDATE.into(), serde_json::json!(self.plan));
         settings.extend(self.parent_digest.clone().map(|digest| (PARENT_DIGEST.into(), digest.into())));
-        settings.remove(IS_NAMED);
+        settings.extend(self.asked.as_ref().map(|asked| (ASKED.into(), serde_json::json!(asked))));
         settings.extend(self.is_named.then(|| (IS_NAMED.into(), true.into())));
         settings
     }

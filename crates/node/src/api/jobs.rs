@@ -79,11 +79,14 @@ pub struct JobRequest {
     pub seen: Option<Positions>,
 }
 
+/// The key of a request whose user has given none begins so.
+pub(crate) const UNKEYED: &str = "unkeyed-";
+
 impl JobRequest {
     /// A request with a new key, for this build's engine: the answer is then the one that this process would give.
     pub fn new(goal: Goal, model: Input, config: Settings) -> JobRequest {
         JobRequest {
-            key: crate::machine::random_key(),
+            key: format!("{UNKEYED}{}", crate::machine::random_key()),
             name: None,
             share: Vec::new(),
             forget_after_seconds: None,
@@ -393,6 +396,11 @@ pub struct BestView {
 }
 
 impl BestView {
+    /// All that names its answer.
+    pub fn answer(&self) -> (&Task, &About, &Value) {
+        (&self.task, &self.model, self.report_for_files())
+    }
+
     /// The event that its files quote. That of a job which is done says how it ended, as no round's event does.
     pub fn report_for_files(&self) -> &Value {
         self.status.done.as_ref().filter(|done| done["event"] == "done").unwrap_or(&self.report)

@@ -12,6 +12,7 @@ mod users;
 pub use crate::error::Error;
 pub use description::Description;
 pub(crate) use events::{Narrator, Position, destination, done};
+pub(crate) use jobs::UNKEYED;
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, ShareRequest, State};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub(crate) use pauses::ToldCauses;

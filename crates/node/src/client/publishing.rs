@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use seamline_io::OutputError;
 use seamline_job::{Blobs, Spec};
 
 use super::Client;
@@ -24,6 +25,14 @@ fn write(
     let client = Client::connect(&nodes.join(","), Some(token))?.patient();
     let client = client.explaining(move |why| complaints(Note::Waits(why.into())));
     let writer = order.writer()?;
+    // A repeat on another cluster is a new job.
+    let committed = order.to.committed(&client.step_of(&client.status(*job)?), (&order.task, &order.model, report));
+    match committed {
+        Ok(None) => {}
+        Ok(Some(in_place)) => return Ok(in_place.files),
+        Err(OutputError::Unusable(why)) if order.to.positions().is_ok() => return Err(Fault::Final(why)),
+        Err(error) => return Err(error.into()),
+    }
     let resume = |_: &BestView| {
         let mut draft = order.to.resume(claims, &writer, &order.task, &order.model)?;
         draft.read_input_from(Spec::decode(spec.as_bytes()).map_err(Error::from)?, blobs.clone());

@@ -4,19 +4,24 @@ use std::path::Path;
 use std::{fs, io};
 
 use seamline_io::ReadLog;
-use seamline_job::{Task, engine};
+use seamline_job::{Source, Task, engine};
 use seamline_model::InputError;
+use seamline_publish::Step;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Alone, Client, Place};
-use crate::api::{Error, JobId, JobRequest, JobView, State};
+use crate::api::{Error, JobId, JobRequest, JobView, State, UNKEYED};
 use crate::disk::replace_file;
-use crate::request_hashes::without_change_times;
+use crate::machine::random_key;
+use crate::request_hashes::{hash_of, without_change_times};
 use crate::service::Service;
 
 const JOB_FILE: &str = "job.json";
 const READS_FILE: &str = "reads.jsonl";
+
+/// The key of a folder's job begins so, from 0.7.0 on.
+const FOLDER_KEY: &str = "state-";
 
 impl Client {
     /// Opens a state folder so that what its job has saved can be fetched. The job does not go on.
@@ -41,7 +46,23 @@ impl Client {
     pub fn earlier_job(&self, key: Option<&str>) -> Result<Option<JobView>, Error> {
         let Some(key) = key.filter(|_| !matches!(self.place, Place::Alone(..))) else { return self.held_job() };
         let me = self.me()?.name;
-        Ok(self.jobs()?.into_iter().find(|job| job.user == me && job.description.key == key))
+        Ok(self.confirmed_jobs()?.into_iter().find(|job| job.user == me && job.description.key == key))
+    }
+
+    /// What stays the same when the command of a job is repeated.
+    pub fn step_of(&self, job: &JobView) -> Step {
+        let key = &job.description.key;
+        let name = hash_of(&(&job.user, key))[..16].into();
+        match &self.place {
+            _ if key.starts_with(UNKEYED) => Step::Once,
+            Place::Alone(Alone { state: Some(_), .. }, _) if !key.starts_with(FOLDER_KEY) => Step::Inherited(name),
+            _ => Step::Named(name),
+        }
+    }
+
+    /// Whether a state folder may hold a job. This makes no folder.
+    pub fn may_hold_a_job(folder: &Path) -> bool {
+        folder.join(JOB_FILE).exists()
     }
 
     fn held_job(&self) -> Result<Option<JobView>, Error> {
@@ -78,7 +99,9 @@ impl Client {
         let Some(folder) = &settings.state else { return Ok(None) };
         let spec = request.spec()?;
         let text = serde_json::to_vec_pretty(&without_change_times(&spec)).expect("a spec is JSON");
-        request.key = blake3::hash(&text).to_string();
+        // Each folder is a step of its own, though another hold the same job.
+        let new_key = || format!("{FOLDER_KEY}{}", random_key());
+        request.key = self.held_job()?.map_or_else(new_key, |job| job.description.key);
         let path = folder.join(JOB_FILE);
         let claim = || replace_file(&path, &text).map(|()| text.clone());
         let saved = match fs::read(&path) {
@@ -111,7 +134,7 @@ impl Client {
             None => "No other engine can go on with it",
             Some(job)
                 if Task::deserialize(&saved["task"]).is_ok_and(|task| task == spec.task)
-                    && confirms(&wanted["source"], &saved["source"])
+                    && is_same_model(&wanted["source"], &saved["source"])
                     && is_read_alike(request, &job) =>
             {
                 check_reads(&reads)?;
@@ -140,16 +163,25 @@ fn is_spec(text: &[u8]) -> bool {
     spec["engine"].is_string() && spec["source"].is_object() && spec["task"].is_object()
 }
 
-/// Whether this engine's description of a model says all that another engine's did. They may budget memory differently,
-/// and list a raster's files differently, for which its stamp stands.
-fn confirms(ours: &Value, theirs: &Value) -> bool {
+/// Whether this engine's description of a model is another engine's. A field at its default may be left out of either, so
+/// the other's is first put into today's words.
+fn is_same_model(ours: &Value, theirs: &Value) -> bool {
+    let as_of_today = Source::deserialize(theirs).map(|source| without_change_times(&source));
+    // Before 0.4.0 a raster had no view, which follows from its file and from options that are compared apart.
+    let unknown = if theirs.to_string().contains(r#""view":"#) { &[][..] } else { &["view"] };
+    confirms(ours, theirs, &[]) && as_of_today.is_ok_and(|theirs| confirms(&theirs, ours, unknown))
+}
+
+/// Whether one description of a model says all that another does, but for `unknown` fields. Engines may budget memory differently, and list a
+/// raster's files differently, for which its stamp stands.
+fn confirms(ours: &Value, theirs: &Value, unknown: &[&str]) -> bool {
     let is_incidental = |key: &str| key.ends_with("_bytes") || ["mosaic", "manifest", "members", "gaps"].contains(&key);
     match (ours, theirs) {
-        (Value::Object(_), Value::Object(fields)) => {
-            fields.iter().all(|(key, value)| is_incidental(key) || confirms(&ours[key], value))
-        }
+        (Value::Object(_), Value::Object(fields)) => fields.iter().all(|(key, value)| {
+            is_incidental(key) || unknown.contains(&&**key) || confirms(&ours[key], value, unknown)
+        }),
         (Value::Array(ours), Value::Array(theirs)) => {
-            ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(ours, theirs)| confirms(ours, theirs))
+            ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(ours, theirs)| confirms(ours, theirs, unknown))
         }
         _ => ours == theirs,
     }

@@ -16,10 +16,11 @@ pub(super) const QUESTION: &str = "output/call";
 const STAND_INS_MAX: usize = 3;
 
 impl Service {
-    /// The last number of each of an output's logs.
-    pub async fn read_positions(&self, to: &Destination) -> Result<Positions, Error> {
+    /// The last number of each of an output's logs, now or when a client `began`.
+    pub async fn read_positions(&self, to: &Destination, began: Option<u64>) -> Result<Positions, Error> {
         check_absolute(to)?;
-        self.on_shared_storage(to, Call::Positions(to.clone())).await
+        let call = began.map_or_else(|| Call::Positions(to.clone()), |began| Call::PositionsAt(to.clone(), began));
+        self.on_shared_storage(to, call).await
     }
 
     /// Refuses a job that could not publish its output as things stand. Given what its client has `seen` of the logs, it
@@ -79,6 +80,14 @@ impl Service {
 
     pub(super) async fn call_if_shared(&self, to: Destination, mut call: Call) -> Result<Value, Fault> {
         let child = OutputChild::default();
+        if let Call::Positions(_) = call {
+            // A witness may be slow to answer, and a writer that begins meanwhile must not be seen.
+            let positions = child.call(call).await;
+            if let Err(Fault::Silent) = positions {
+                return positions;
+            }
+            return self.check_shared(&child, &to).await.and(positions);
+        }
         let has_witness = self.check_shared(&child, &to).await?;
         if let Call::Claim { is_shared, .. } = &mut call {
             *is_shared = has_witness;

@@ -23,6 +23,8 @@ use crate::unlogged::{Predecessors, remove_pieces};
 pub(crate) enum Call {
     /// [`Positions`].
     Positions(Destination),
+    /// The same as of so many milliseconds after 1970.
+    PositionsAt(Destination, u64),
     /// Nothing, if the output could be claimed.
     Check(Box<Order>),
     /// A [`Reservation`].
@@ -138,6 +140,7 @@ impl Call {
     pub fn carry_out(self, write: Write, notes: Notes, blobs: Arc<dyn Blobs>) -> Result<Value, Fault> {
         Ok(match self {
             Call::Positions(to) => json!(to.positions()?),
+            Call::PositionsAt(to, time) => json!(to.positions_at(time)?),
             Call::Check(order) => json!(order.to.check(&order.writer()?, &order.task, &order.model)?),
             Call::Claim { order, seen, is_shared } => json!(order.claim(&seen, is_shared)?),
             Call::ClaimAgain { order, is_shared, mount_points } => json!(order.claim_again(is_shared, &mount_points)?),

@@ -94,6 +94,11 @@ fn blobs_of<'a>(cx: &Context, ledger: Option<&'a Ledger>) -> &'a [BlobId] {
 }
 
 impl Uploads {
+    /// Whether a job is known to have nothing that the store must keep.
+    pub fn has_none(cx: &Context, world: &World, job: JobId) -> bool {
+        world.ledger(job).is_some_and(|ledger| blobs_of(cx, world.ledger(keeper_of_results(ledger))).is_empty())
+    }
+
     /// Whether the store has all the blobs of a job. If not, this node sees to that before anything else.
     pub fn demand(&mut self, cx: &mut Context, world: &World, job: JobId) -> bool {
         let job = world.ledger(job).map_or(job, keeper_of_results);

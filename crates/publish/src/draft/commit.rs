@@ -62,10 +62,11 @@ impl Draft {
                 prepared => prepared?,
             };
             let next = state.committed(self.claim.seen, version).expect("the claim is open, and nothing is pending");
+            let answers = self.log.answers_with(&state, &contents.about).map_err(|cause| self.log.failed(cause))?;
             let awaits_companions = !companions.is_empty();
             let is_a_users_new_name = self.terms.writer.rights != Rights::Any && !files::has_map(&plan.replaced);
             // A patch takes none of the names that a late writer may place chunks under, so the next version must know of those.
-            let next = State { placers: if contents.is_patch { state.placers } else { next.placers }, ..next };
+            let next = State { placers: if contents.is_patch { state.placers } else { next.placers }, answers, ..next };
             let state =
                 State { awaits_companions, needs_a_free_name: awaits_companions && is_a_users_new_name, ..next };
             return Ok(Some(Proposal { state, plan: Plan { companions, ..plan }.into() }));
@@ -105,7 +106,7 @@ impl Draft {
         let failed = |cause| self.log.failed(cause);
         let has_lost_its_base = contents.parent.is_some_and(|parent| parent != state.version())
             || contents.shared.iter().any(|folder| !state.needs(folder.draft));
-        if has_lost_its_base {
+        if has_lost_its_base || self.log.has_outlived(state, self.claim.seen.number, &contents.about).map_err(failed)? {
             return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
         }
         if let Some(folder) = self.log.incomplete(&contents.shared).map_err(failed)? {

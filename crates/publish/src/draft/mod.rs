@@ -282,7 +282,8 @@ impl Draft {
         let mut claim = Claim { seen, secret: nonce() + &nonce(), ..Claim::default() };
         let mut outcome = Err(State::clone(&self.log.tail));
         while let Err(tail) = outcome {
-            let event = Event::Claim { seen, author: self.author(), key: claim.key() };
+            let time = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let event = Event::Claim { seen, author: self.author(), key: claim.key(), time };
             outcome = self.log.append(event, tail.claimed()).map_err(|cause| self.log.refused(cause))?;
         }
         self.log.tail = outcome.unwrap_or_else(|tail| tail).into();

@@ -2,6 +2,7 @@
 //! processes before any call, on a disk and in a `bucket` in memory. `groups` does the same with several outputs.
 //! `versions` has what needs no second writer.
 
+mod answers;
 mod bucket;
 mod groups;
 mod histories;

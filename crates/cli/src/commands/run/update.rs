@@ -1,11 +1,14 @@
 //! `--update`: plans it, and tells the user what they might not expect.
 
-use seamline_job::{Beginning, InPlace, Model, Planned, Reading, Task, UpdateRequest, plan_series_update, plan_update};
-use seamline_node::Client;
-use seamline_node::api::{BestView, Error, JobId};
-use serde_json::json;
+use std::cell::Cell;
 
-use super::{JobOptions, Outcome};
+use seamline_job::{
+    Beginning, Change, Focus, InPlace, Model, Planned, Reading, Task, UpdateRequest, plan_series_update, plan_update,
+};
+use seamline_node::Client;
+use seamline_node::api::{BestView, JobId, State};
+
+use super::JobOptions;
 use crate::commands::describe;
 use crate::commands::results::Answer;
 use crate::failure::Failure;
@@ -20,66 +23,50 @@ impl JobOptions {
         Ok(Some((job, client.best(job)?)))
     }
 
-    /// Reports the job of its key or its state folder again, if that is the update whose map is at OUT, or one that this
-    /// map descends from. To plan it anew would give another job, since that map would be the parent.
-    pub(super) fn repeat_update(
-        &self,
-        client: &Client,
-        (model, task): (&Model, &Task),
-        Planned { settings, has_same_inputs, .. }: &Planned,
-        frontend: &mut impl Frontend,
-    ) -> Result<Option<Outcome>, Failure> {
-        let Some(to) = self.files.destination().filter(|_| self.files.update && !self.dry_run) else { return Ok(None) };
-        let Some((job, best)) = self.finished_job(client)? else { return Ok(None) };
-        let Some(earlier) = best.task.in_place_of(settings.clone()) else { return Ok(None) };
-        // A node that has published an upload could note nothing of its files, but the cluster knows them by a hash.
-        let is_known_to_the_cluster = || match client.submit(&self.request(model, &earlier)) {
-            Err(Error::Invalid(_) | Error::Unreadable(_) | Error::NotFound(_)) => Ok(false),
-            submitted => submitted.map(|it| it == job),
+    /// Whether it is an update that may have been run before.
+    pub(super) fn may_repeat_an_update(&self) -> bool {
+        let has_name = match self.on.cluster {
+            Some(_) => self.on.key.is_some(),
+            None => self.alone().state.as_deref().is_some_and(Client::may_hold_a_job),
         };
-        if best.task.afresh() != task.afresh() {
+        self.files.update && !self.dry_run && has_name
+    }
+
+    /// The plan of the job of its key or its state folder, if the outputs' logs have that job's commit. To plan it anew would
+    /// give another job, since a later map would be the parent. Whether the command is still the same, its submission tells.
+    pub(super) fn earlier_plan(&self, client: &Client, reading: &Reading) -> Result<Option<(Model, Planned)>, Failure> {
+        let earlier = client.earlier_job(self.on.key.as_deref())?;
+        let earlier = earlier.filter(|job| matches!(job.state, State::Publishing | State::Done));
+        let Some((job, to)) = earlier.zip(self.files.destination()) else { return Ok(None) };
+        if !to.knows(&client.step_of(&job))? {
             return Ok(None);
         }
-        let in_place = match to.holds_update(&best.task, best.report_for_files())? {
-            Some((files, written)) => Some(InPlace { files, written, is_updated: false }),
-            None => to.holds_answer(&best.task, &best.model, best.report_for_files())?,
-        };
-        let Some(in_place) = in_place else { return Ok(None) };
-        // The plan compares the inputs with those of the map at OUT, which says nothing of an earlier update's. That of a series
-        // compares nothing.
-        let is_repeat = match in_place.is_updated || task.series_config().is_some() {
-            true => is_known_to_the_cluster()?,
-            false => *has_same_inputs || (self.on.cluster.is_some() && is_known_to_the_cluster()?),
-        };
-        if !is_repeat {
-            return Ok(None);
-        }
-        if self.files.certificate.is_some() {
+        let best = client.best(job.job.parse().map_err(Failure::Failed)?)?;
+        let describe = |focus| self.describe_within(focus, reading);
+        let again = best.task.plan_again(&best.model, (&self.settings, &self.files.changed), describe)?;
+        if again.is_some() && self.files.certificate.is_some() {
             return Err(Failure::BadInput(
                 "this update has published its map already, and a repeat makes no certificate; leave out --certificate, \
                  or run it without that --key or --state"
                     .into(),
             ));
         }
-        if self.on.cluster.is_some() {
-            frontend.event(&json!({"event": "submitted", "job": job.to_string()}))?;
-        }
-        if self.on.detach {
-            return Ok(Some(Outcome::Detached(job.to_string())));
-        }
-        let done = super::follow(client, job, frontend)?;
-        to.check_ending(&done).map_err(Failure::Failed)?;
-        frontend.event(&done)?;
-        Ok(Some(Outcome::Finished(answer_in_place(in_place, best, frontend).into())))
+        Ok(again.map(|(model, settings)| (model, Planned { settings, ..Planned::default() })))
+    }
+
+    fn describe_within(&self, focus: Option<Focus>, reading: &Reading) -> Result<Model, Failure> {
+        let mut reading = reading.clone();
+        reading.map.focus = focus;
+        describe(&self.files.model, &reading, self.goal, &self.settings)
     }
 
     /// The job's model, and the settings and the blobs of its request. An update starts from the version in the logs that it has read.
     pub(super) fn plan(&self, beginning: Option<&Beginning>, reading: &Reading) -> Result<(Model, Planned), Failure> {
         let JobOptions { files, settings, .. } = self;
+        let last_focus = Cell::new(None);
         let with_focus = |focus| {
-            let mut reading = reading.clone();
-            reading.map.focus = focus;
-            describe(&files.model, &reading, self.goal, settings)
+            last_focus.set(focus);
+            self.describe_within(focus, reading)
         };
         let Some(beginning) = beginning.filter(|_| files.update) else {
             return Ok((with_focus(None)?, Planned { settings: settings.clone(), ..Planned::default() }));
@@ -89,15 +76,20 @@ impl JobOptions {
         }
         let needs_whole_model = [&files.confidence, &files.trust_map, &files.certificate].iter().any(|it| it.is_some());
         let (changes, threads) = (&files.changed, self.threads());
-        plan_update(UpdateRequest { beginning, settings, changes, needs_whole_model, threads }, with_focus)
+        let (model, mut planned) =
+            plan_update(UpdateRequest { beginning, settings, changes, needs_whole_model, threads }, with_focus)?;
+        Change::note(changes, last_focus.get(), &mut planned.settings);
+        Ok((model, planned))
     }
 }
 
 /// The answer of a repeated job whose files have been left as they were.
 pub(super) fn answer_in_place(in_place: InPlace, best: BestView, frontend: &mut impl Frontend) -> Answer {
-    let InPlace { files, written, is_updated } = in_place;
-    if is_updated {
-        frontend.notes()(&format!("{} has been updated since this job wrote it, and is left as it is", written.place));
+    let InPlace { files, written, replaced } = in_place;
+    for place in replaced {
+        frontend.notes()(&format!(
+            "{place} has been updated or replaced since this job wrote it, and is left as it is"
+        ));
     }
     Answer { files, written, best, window: None }
 }

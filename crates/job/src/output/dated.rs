@@ -1,0 +1,61 @@
+//! The logs of a series whose dates are not known yet.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use seamline_io::OutputError;
+use seamline_publish::Log;
+
+use crate::DATE;
+
+/// Each log that was there for any date of a pattern.
+pub(super) struct DatedLogs(BTreeMap<PathBuf, Result<Log, OutputError>>);
+
+impl DatedLogs {
+    /// Reads them, if this name has [`DATE`] in it.
+    pub fn now(pattern: &Path) -> Option<Result<DatedLogs, OutputError>> {
+        let pattern = pattern.to_str()?;
+        let at = pattern.find(DATE)?;
+        let start = pattern[..at].rfind('/').map_or(0, |slash| slash + 1);
+        let part = pattern[start..].split('/').next()?;
+        let folder = if start == 0 { "." } else { &pattern[..start - usize::from(start > 1)] };
+        let read = |name: &String| {
+            let path = PathBuf::from(pattern.replace(DATE, date_in(name, part)?));
+            Some((path.clone(), Log::read(&path)))
+        };
+        let failed = |cause: io::Error| OutputError::Failed { path: pattern.into(), cause };
+        Some(Log::names_in(folder).map(|names| DatedLogs(names.iter().filter_map(read).collect())).map_err(failed))
+    }
+
+    /// That of one date's map, as it was.
+    pub fn take(&mut self, path: &Path) -> Result<Log, OutputError> {
+        match self.0.remove(path) {
+            Some(Ok(log)) => Ok(log),
+            // It had no log, or not even a folder. Whatever it has now is a later writer's.
+            None | Some(Err(OutputError::Unusable(_))) => Log::read(path).and_then(|_| Log::unread(path)),
+            Some(Err(error)) => Err(error),
+        }
+    }
+}
+
+/// The date for which one part of a pattern gives this name.
+fn date_in<'a>(name: &'a str, part: &str) -> Option<&'a str> {
+    let count = part.matches(DATE).count();
+    let length = name.len().checked_sub(part.len() - count * DATE.len())? / count;
+    let start = part.find(DATE)?;
+    name.get(start..start + length).filter(|date| !date.is_empty() && part.replace(DATE, date) == name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::date_in;
+
+    #[test]
+    fn a_date_is_found_wherever_and_however_often_a_name_has_it() {
+        assert_eq!(date_in("2024.tif", "{date}.tif"), Some("2024"));
+        assert_eq!(date_in("a-spring-spring.vrt", "a-{date}-{date}.vrt"), Some("spring"));
+        assert_eq!(date_in("a-spring-autumn.vrt", "a-{date}-{date}.vrt"), None);
+        assert_eq!([date_in("2024.tif.ovr", "{date}.tif"), date_in(".tif", "{date}.tif")], [None, None]);
+    }
+}

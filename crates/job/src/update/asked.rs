@@ -1,0 +1,76 @@
+//! What an update keeps of its command, so that the command can be repeated when the map has moved on.
+
+use seamline_model::Rect;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::UPDATE;
+use crate::{About, Change, Focus, Model, Settings, Task};
+
+/// The key of a request's settings that has its [`Asked`].
+pub(crate) const ASKED: &str = "asked";
+
+/// What `--changed` has made of an update.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Asked {
+    /// A hash of the places, in any order.
+    changes: String,
+    /// The pixels for which its model was described, if not all.
+    focus: Option<Rect>,
+}
+
+fn hash_of(changes: &[Change]) -> Option<String> {
+    let words = std::collections::BTreeSet::from_iter(changes.iter().map(|change| format!("{change:?}")));
+    (!words.is_empty()).then(|| format!("{:.32}", blake3::hash(json!(words).to_string().as_bytes()).to_hex()))
+}
+
+impl Change {
+    /// Notes these in the settings of their update, with the focus of its model.
+    pub fn note(changes: &[Change], focus: Option<Focus>, settings: &mut Settings) {
+        let asked = hash_of(changes).map(|changes| Asked { changes, focus: focus.map(|focus| focus.rect) });
+        settings.extend(asked.map(|asked| (ASKED.into(), json!(asked))));
+    }
+}
+
+impl Task {
+    /// Whether it starts from a published map.
+    pub fn is_update(&self) -> bool {
+        matches!(self, Task::UpdateGrid(_) | Task::UpdateSeries(_))
+    }
+
+    /// The model and the settings of a command that takes this update's plan for its own. They make the very same job
+    /// only if the command is the same. There are none if it names other changes, or if this is no update.
+    pub fn plan_again<E>(
+        &self,
+        about: &About,
+        (settings, changes): (&Settings, &[Change]),
+        describe: impl FnOnce(Option<Focus>) -> Result<Model, E>,
+    ) -> Result<Option<(Model, Settings)>, E> {
+        let mut settings = settings.clone();
+        settings.entry("tile").or_insert(self.tile().into());
+        match self {
+            Task::UpdateGrid(update) => {
+                let asked = update.asked.as_ref();
+                // An earlier release has not noted what was named.
+                if asked.map(|asked| &asked.changes) != hash_of(changes).as_ref()
+                    || (update.is_named && asked.is_none())
+                {
+                    return Ok(None);
+                }
+                let calibration = about.map.calibration;
+                let focus =
+                    asked.and_then(|asked| asked.focus).map(|rect| Focus { rect, calibration: Some(calibration) });
+                let mut model = describe(focus)?;
+                model.calibrate(calibration);
+                Ok(Some((model, update.with_its_plan(settings))))
+            }
+            Task::UpdateSeries(update) => {
+                let mut model = describe(None)?;
+                model.calibrate_dates(&about.map.calibrations);
+                settings.insert(UPDATE.into(), json!(update.plan));
+                Ok(Some((model, settings)))
+            }
+            _ => Ok(None),
+        }
+    }
+}

@@ -8,6 +8,6 @@
 
 **The fix.** The logs are read first, and both kinds of question come after. A repeat still finds its job if the storage fails or hangs.
 
-**Test.** `test_a_request_that_waits_for_the_leader_replaces_no_later_map` in `tests/cluster/test_repeated_steps.py`.
+**Test.** `test_a_request_that_waits_for_another_node_replaces_no_later_map` in `tests/cluster/test_repeated_steps.py`. A first version froze the leader and waited for the reading, and so passed on 0.6.0 too, once another had been elected.
 
 **The cost.** A repeated request begins a reading that it does not need.

@@ -50,7 +50,9 @@ class Team:
 
     def state(self, years):
         """Each map's version and labels."""
-        last_record = lambda path: json.loads(max((path.parent / ".seamline" / path.name / "log").glob("*.json")).read_text())
+        last_record = lambda path: json.loads(
+            max((path.parent / ".seamline" / path.name / "log").glob("*.json")).read_text()
+        )
         version = lambda path: last_record(path)["state"]["current"]["number"]
         return {name: (version(path), rasters.read(path).tobytes()) for name, path in self.maps(years).items()}
 

@@ -15,7 +15,18 @@ import writers
 from scripts import YEARS, Team, complete, held_up
 
 BATCHES = int(os.environ.get("SEAMLINE_TEST_BATCHES", 1))
-STEPS = ["afresh", "update", "afresh", "update", "update", "restore", "unkeyed update", "unkeyed afresh", "fetch", "rival"]
+STEPS = [
+    "afresh",
+    "update",
+    "afresh",
+    "update",
+    "update",
+    "restore",
+    "unkeyed update",
+    "unkeyed afresh",
+    "fetch",
+    "rival",
+]
 
 
 class Script:

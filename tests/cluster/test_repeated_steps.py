@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -48,7 +47,10 @@ def test_a_repeat_is_known_although_the_cluster_does_not_list_its_job(up, tmp_pa
 def test_a_log_remembers_its_first_answers_after_any_number_of_updates(tmp_path):
     team = team_at(tmp_path, "map.npy")
     label = *team.model(YEARS), "-o", team.out, "--threads", 1
-    steps = [(*label, "--state", tmp_path / "first"), (*label, "--update", *team.correct(), "--state", tmp_path / "next")]
+    steps = [
+        (*label, "--state", tmp_path / "first"),
+        (*label, "--update", *team.correct(), "--state", tmp_path / "next"),
+    ]
     for words in steps + [(*label, "--update", *team.correct())] * 130:
         jobs.succeed(*words)
     for words in steps:
@@ -87,7 +89,15 @@ def test_a_fetch_undoes_the_updates_of_its_own_answer_only_when_told_to(tmp_path
 
 def test_an_update_of_another_place_is_no_repeat(tmp_path):
     scores = np.random.default_rng(1).normal(size=(3, 40, 1500)).astype(np.float32)
-    label = "label", rasters.write(tmp_path / "scores.tif", scores), *rasters.LOGITS, "--tile", 64, "-o", tmp_path / "map.tif"
+    label = (
+        "label",
+        rasters.write(tmp_path / "scores.tif", scores),
+        *rasters.LOGITS,
+        "--tile",
+        64,
+        "-o",
+        tmp_path / "map.tif",
+    )
     jobs.succeed(*label)
     scores[:, :, 100:150], scores[:, :, 1300:1350] = scores[:, :, 200:250], scores[:, :, 300:350]
     rasters.write(tmp_path / "scores.tif", scores)
@@ -128,7 +138,9 @@ def test_a_repeat_confirms_its_job_only_once_the_store_has_the_upload(folders, b
     cluster = folders().up("--nodes", 1, "--threads", 1, "--store", "s3://bucket/state", roots=())
     is_upload = lambda request: request.command == "PUT" and "/uploads/" in request.key
     bucket.meddle = lambda request: error(503, "SlowDown") if is_upload(request) else None
-    command = jobs.command("label", *endless, "--patience", 1000, "--key", "night", "--detach", "--cluster", cluster.folder)
+    command = jobs.command(
+        "label", *endless, "--patience", 1000, "--key", "night", "--detach", "--cluster", cluster.folder
+    )
     with subprocess.Popen(command) as first:
         rig.until(cluster.jobs, "the job to be taken")
         first.terminate()
@@ -160,7 +172,8 @@ def test_a_slow_submission_replaces_no_later_map_in_a_store(up, tmp_path, real_s
         monkeypatch.setenv(variable, value)
     team, cluster = Team(tmp_path, real_s3.url, "map.tif", real_s3), up(1, "--allow-write", real_s3.url)
     label = *team.model(YEARS), "-o", team.out
-    detach, env = (*label, "--cluster", cluster.folder, "--detach"), {} if has_keys else {"AWS_SECRET_ACCESS_KEY": "wrong"}
+    detach = *label, "--cluster", cluster.folder, "--detach"
+    env = {} if has_keys else {"AWS_SECRET_ACCESS_KEY": "wrong"}
     jobs.succeed(*label, *team.correct())
     with held_up(cluster, detach, env) as earlier:
         time.sleep(1)
@@ -171,18 +184,22 @@ def test_a_slow_submission_replaces_no_later_map_in_a_store(up, tmp_path, real_s
     assert earlier.returncode == 1 and team.is_corrected(YEARS)
 
 
-def test_a_request_that_waits_for_the_leader_replaces_no_later_map(up, tmp_path, bucket):
-    cluster, team = up(3, "--allow-write", "s3://bucket"), Team(tmp_path, "s3://bucket", "map.tif")
-    address, has_read = cluster.nodes()[cluster.workers()[0]]["address"], threading.Event()
-    body = {"key": "early", "model": str(tmp_path / "2024.tif"), "reading": {"scores": "logits"}, "output": {"path": team.out}}
-    bucket.meddle = lambda request: has_read.set() if "map.tif" in request.path else None
-    leader = cluster.leader()
-    cluster.freeze(leader)
+def test_a_request_that_waits_for_another_node_replaces_no_later_map(up, tmp_path, their_etcd):
+    team = team_at(tmp_path, "map.tif")
+    cluster = up(2, "--allow-write", tmp_path / "maps", "--etcd", ",".join(their_etcd.urls))
+    address, others = cluster.nodes()[cluster.leader()]["address"], cluster.workers()
+    body = {
+        "key": "early",
+        "model": str(tmp_path / "2024.tif"),
+        "reading": {"scores": "logits"},
+        "output": {"path": team.out},
+    }
+    cluster.freeze(*others)
     with ThreadPoolExecutor(1) as pool:
         answer = pool.submit(cluster.call, address, "POST", "jobs", body)
-        rig.until(lambda: has_read.is_set() or answer.done(), "a look at the log")
+        rig.until(lambda: any(team.folder.iterdir()) or answer.done(), "the file that the other node is asked about")
         jobs.succeed(*team.model(YEARS), *team.correct(), "-o", team.out)
-        cluster.thaw(leader)
+        cluster.thaw(*others)
         answer.result()
     jobs.run("watch", "early", "--cluster", cluster.folder)
-    assert rasters.run("versions", team.out)["version"] == "1"
+    assert team.is_corrected(YEARS)

@@ -129,6 +129,11 @@ impl Task {
         labeling.unwrap_or_else(|| self.clone())
     }
 
+    /// Whether it starts from a published map.
+    pub fn is_update(&self) -> bool {
+        matches!(self, Task::UpdateGrid(_) | Task::UpdateSeries(_))
+    }
+
     /// What a grid's scores are divided by in the bound that it reports.
     pub(crate) fn temperature(&self) -> f64 {
         if let Task::GridMarginals(config) = self { config.temperature } else { 1.0 }

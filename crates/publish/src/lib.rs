@@ -22,7 +22,7 @@
 //! | `storage`, `disk`, `objects` | What the two kinds of storage do in their own ways, above all the install |
 //! | `zarr` | The names and the metadata by which no reader of a Zarr mixes two versions |
 //! | `log` | Reading and appending records |
-//! | `answers` | What has ever been committed, by which a repeated command is known |
+//! | `answers`, `recall` | What has ever been committed, by which a repeated command is known |
 //! | `upkeep` | Finishing an install |
 //! | `removal`, `indexes` | Deleting what has expired, unless it was edited or some `.vrt` shows it |
 //! | `draft` | One writer's way from its claim to its commit, and whose files it may replace |
@@ -51,6 +51,7 @@ mod objects;
 mod parent;
 mod patching;
 mod placing;
+mod recall;
 mod removal;
 mod sharing;
 mod state;

@@ -1,5 +1,6 @@
 //! Plans an update: finds where the inputs may have changed since a map was made, and packs what the tiles there inherit.
 
+mod again;
 mod named;
 mod refusals;
 mod series;

@@ -1,6 +1,5 @@
 //! An update as a job: the few tiles that take part in it, and the blobs in which they find what they inherit.
 
-mod asked;
 mod members;
 pub(crate) mod section;
 mod series;
@@ -16,7 +15,6 @@ use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::model::Packed;
-pub(crate) use asked::ASKED;
 pub(crate) use members::{Members, TileSet};
 pub(crate) use series::SeriesPlan;
 pub use series::SeriesUpdate;
@@ -32,6 +30,18 @@ pub(crate) const IS_NAMED: &str = "is_named";
 
 const BATCHES_KEPT: usize = 4;
 
+/// The key of a request's settings that has its [`Asked`].
+pub(crate) const ASKED: &str = "asked";
+
+/// What `--changed` has made of an update.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Asked {
+    /// A hash of the places, in any order.
+    pub changes: String,
+    /// The pixels for which its model was described, if not all.
+    pub focus: Option<seamline_model::Rect>,
+}
+
 /// With the model, all that decides an update's answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Update {
@@ -45,7 +55,7 @@ pub struct Update {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_named: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    asked: Option<asked::Asked>,
+    pub(crate) asked: Option<Asked>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,7 +98,7 @@ fn fetch_joined(fetch: &FetchBlob, names: &[String]) -> Result<Bytes, InputError
 
 impl Update {
     /// Adds to a command's settings all that planning has added to this update's.
-    fn with_its_plan(&self, mut settings: crate::Settings) -> crate::Settings {
+    pub(crate) fn with_its_plan(&self, mut settings: crate::Settings) -> crate::Settings {
         settings.insert(UPDATE.into(), serde_json::json!(self.plan));
         settings.extend(self.parent_digest.clone().map(|digest| (PARENT_DIGEST.into(), digest.into())));
         settings.extend(self.asked.as_ref().map(|asked| (ASKED.into(), serde_json::json!(asked))));

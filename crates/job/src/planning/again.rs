@@ -1,23 +1,10 @@
 //! What an update keeps of its command, so that the command can be repeated when the map has moved on.
 
-use seamline_model::Rect;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::UPDATE;
-use crate::{About, Change, Focus, Model, Settings, Task};
-
-/// The key of a request's settings that has its [`Asked`].
-pub(crate) const ASKED: &str = "asked";
-
-/// What `--changed` has made of an update.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Asked {
-    /// A hash of the places, in any order.
-    changes: String,
-    /// The pixels for which its model was described, if not all.
-    focus: Option<Rect>,
-}
+use super::Change;
+use crate::update::{ASKED, Asked, UPDATE};
+use crate::{About, Focus, Model, Settings, Task};
 
 fn hash_of(changes: &[Change]) -> Option<String> {
     let words = std::collections::BTreeSet::from_iter(changes.iter().map(|change| format!("{change:?}")));
@@ -33,11 +20,6 @@ impl Change {
 }
 
 impl Task {
-    /// Whether it starts from a published map.
-    pub fn is_update(&self) -> bool {
-        matches!(self, Task::UpdateGrid(_) | Task::UpdateSeries(_))
-    }
-
     /// The model and the settings of a command that takes this update's plan for its own. They make the very same job
     /// only if the command is the same. There are none if it names other changes, or if this is no update.
     pub fn plan_again<E>(

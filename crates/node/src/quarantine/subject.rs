@@ -18,14 +18,9 @@ use crate::driver::Driver;
 /// A call is poison once it has killed so many children that ran it alone.
 const DEATHS_ALONE: usize = 3;
 
-/// A call has stalled if it has neither computed nor read anything for this long, at first.
+/// A call has stalled if it has neither computed nor read anything for this long, at first. Trouble with other input
+/// never shortens that.
 const PATIENCE: Duration = Duration::from_secs(15);
-
-/// The same while another call on this node has stalled, since one mount may hold up many jobs.
-const PATIENCE_AFTER_A_STALL: Duration = Duration::from_secs(4);
-
-/// A call that hung until it was ended counts as such a stall for this long. Its job may be over in a moment.
-const HANG_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// A task is blocked once it has done neither for this long. It is still waited for, but other jobs get its turn.
 const BLOCKED_AFTER: Duration = Duration::from_secs(1);
@@ -39,21 +34,12 @@ pub(super) const WAIT: Duration = Duration::from_millis(500);
 /// The child that all subjects share. It lives for as long as any of them does.
 static SHARED: Mutex<Weak<Child>> = Mutex::new(Weak::new());
 
-static STALLED_CALLS: AtomicU64 = AtomicU64::new(0);
 static STALLED_BYTES: AtomicU64 = AtomicU64::new(0);
-/// When a call that hung was last ended, unless a stalled one has returned since.
-static LAST_HANG: Mutex<Option<Instant>> = Mutex::new(None);
 static LAST_SUBJECT: AtomicU64 = AtomicU64::new(0);
 
 /// The memory that the stalled calls of this node may hold.
 pub(crate) fn stalled_bytes() -> u64 {
     STALLED_BYTES.load(Ordering::Relaxed)
-}
-
-/// How long a call may be silent, unless its input has turned out to be slow.
-fn usual_patience() -> Duration {
-    let has_hung = LAST_HANG.lock().unwrap().is_some_and(|then| then.elapsed() < HANG_REMEMBERED);
-    if has_hung || STALLED_CALLS.load(Ordering::Relaxed) > 0 { PATIENCE_AFTER_A_STALL } else { PATIENCE }
 }
 
 /// All the blobs that the node can reach. Whichever subject starts the shared child gives it the source of blobs for
@@ -174,7 +160,7 @@ impl Subject {
         })
     }
 
-    /// Lets its calls wait for their input so many times [`PATIENCE`], whatever else has hung.
+    /// Lets its calls wait for their input so many times [`PATIENCE`] at least.
     pub fn wait_longer(&self, factor: u32) {
         self.least_patience.store(factor, Ordering::Relaxed);
     }
@@ -330,15 +316,11 @@ impl Subject {
                 unwanted_for += WAIT;
             }
             if unwanted_for > GRACE {
-                // The other calls in its child begin again, and must not each be given their whole time again.
-                if silent_for >= PATIENCE_AFTER_A_STALL {
-                    *LAST_HANG.lock().unwrap() = Some(Instant::now());
-                }
                 call.child.end();
                 return Err(Setback::Closed);
             }
-            let least = PATIENCE * self.least_patience.load(Ordering::Relaxed);
-            if silent_for >= least.max(usual_patience() * self.patience.load(Ordering::Relaxed)) {
+            let factor = self.patience.load(Ordering::Relaxed).max(self.least_patience.load(Ordering::Relaxed));
+            if silent_for >= PATIENCE * factor {
                 self.stalled.lock().unwrap().push(Stalled::new(call, self.workspace_bytes.load(Ordering::Relaxed)));
                 return Err(Setback::Stall);
             }
@@ -354,7 +336,6 @@ impl Drop for Subject {
 
 impl Stalled {
     fn new(call: Call, bytes: u64) -> Stalled {
-        STALLED_CALLS.fetch_add(1, Ordering::Relaxed);
         STALLED_BYTES.fetch_add(bytes, Ordering::Relaxed);
         call.child.stalled_calls().fetch_add(1, Ordering::Relaxed);
         Stalled { call, bytes, since: Instant::now(), has_returned: false }
@@ -373,13 +354,11 @@ impl Stalled {
 
 impl Drop for Stalled {
     fn drop(&mut self) {
-        STALLED_CALLS.fetch_sub(1, Ordering::Relaxed);
         STALLED_BYTES.fetch_sub(self.bytes, Ordering::Relaxed);
         self.call.child.stalled_calls().fetch_sub(1, Ordering::Relaxed);
         if self.is_under_way() {
             self.call.child.end();
         }
-        *LAST_HANG.lock().unwrap() = (!self.has_returned).then(Instant::now);
     }
 }
 

@@ -144,3 +144,10 @@ def test_any_vector_file_beside_a_raster_of_annotations_is_refused(name):
     Path("scenes/a", name).write_text(json.dumps({}))
     refused = jobs.run("learn", Path("scenes").resolve(), "--labels=2", "-o", Path("weights.json").resolve())
     assert refused.returncode == 2 and "annotations too" in refused.stderr
+
+
+@pytest.mark.parametrize("outputs", [{"output": "{date}.tif"}, {"output": "map.tif", "confidence": "{date}.tif"}])
+def test_a_single_input_writes_no_file_that_is_named_for_a_series(outputs):
+    with pytest.raises(seamline.BadInput, match="is for a series"):
+        seamline.label(write("scores.tif", logits(np.random.default_rng(0))), scores="logits", **outputs)
+    assert not Path("{date}.tif").exists()

@@ -68,11 +68,15 @@ impl Destination {
     /// Refuses a path too many or too few for the model's dates.
     pub(super) fn check_dates(&self, model: &About) -> Result<(), OutputError> {
         let refusal = |why: &str| Err(OutputError::Unusable(why.into()));
+        let has_date = |path: &Path| path.to_string_lossy().contains(DATE);
         let Some(dates) = &model.map.dates else {
+            if self.paths().any(has_date) {
+                let fix = "give each date an input or a catalogue of its own";
+                return refusal(&format!("{DATE} in the name of an output is for a series; {fix}"));
+            }
             let is_dated = self.change.is_some() || self.date.is_some() || !self.later.is_empty();
             return if is_dated { refusal("--change is for a series; give an input for each date") } else { Ok(()) };
         };
-        let has_date = |path: &Path| path.to_string_lossy().contains(DATE);
         if self.date.is_none() && has_date(&self.path) {
             return refusal(
                 "a request lists the maps of a series: the first as `path`, its number as `date`, and the rest as `later`",

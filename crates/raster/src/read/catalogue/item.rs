@@ -14,6 +14,9 @@ use crate::{Format, Georef};
 /// The field in which `gdaltindex` names each file.
 const LOCATION: &str = "location";
 
+/// The CRS of GeoJSON's shapes, unless it states another.
+const DEGREES: &str = "EPSG:4326";
+
 /// So many of an item's keys are named in a refusal.
 const KEYS_SHOWN: usize = 20;
 
@@ -53,8 +56,9 @@ impl Item {
                     document.invalid("it is a tile index, and has no assets; leave out --asset or --guide-asset")
                 );
             }
-            // An index that states no CRS is in that of its files, which need not be in degrees.
-            let footprint = footprint.filter(|_| !crs.is_null());
+            // Unless told to reproject, gdaltindex writes each footprint in its file's own CRS, and states that of the first
+            // file or none. Only among degrees does a footprint in another CRS stand out.
+            let footprint = footprint.filter(|(own, _)| !crs.is_null() && own.crs.as_deref() == Some(DEGREES));
             return Ok(Item { file, time: None, id: String::new(), grid: None, footprint });
         };
         let keys = || Vec::from_iter(assets.keys().take(KEYS_SHOWN));
@@ -152,11 +156,11 @@ fn footprint_of(feature: &Value, crs: &Value) -> Option<(Georef, [[f64; 2]; 2])>
     let name = match crs["properties"]["name"].as_str() {
         None if !crs.is_null() => return None,
         Some(name) if !name.ends_with("CRS84") => format!("EPSG:{}", name.split_once("EPSG:")?.1.rsplit(':').next()?),
-        _ => "EPSG:4326".into(),
+        _ => DEGREES.into(),
     };
     let [least, most] = limits;
     let is_on_earth =
-        name != "EPSG:4326" || (least[1] >= -90.1 && most[1] <= 90.1 && least[0] >= -360.0 && most[0] <= 540.0);
+        name != DEGREES || (least[1] >= -90.1 && most[1] <= 90.1 && least[0] >= -360.0 && most[0] <= 540.0);
     (least[0] < most[0] && least[1] < most[1] && is_on_earth)
         .then(|| (Georef { crs: Some(name), ..Georef::default() }, limits))
 }

@@ -6,6 +6,10 @@
 use tiff_core::RasterLayout;
 use tiff_reader::{ByteOrder, TiffError, filters};
 
+/// In libtiff, and so in GDAL, a predictor is part of these codecs: LZW, both codes of Deflate, LZMA and Zstandard. Under any
+/// other its tag means nothing, and the library would heed it all the same.
+pub(super) const COMPRESSIONS: [u64; 5] = [5, 8, 32946, 34925, 50000];
+
 const HORIZONTAL: u16 = 2;
 const FLOATING_POINT: u16 = 3;
 

@@ -9,8 +9,11 @@ use std::sync::{Arc, Mutex};
 use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
 use seamline_store::Object;
-use tiff_core::{TAG_STRIP_BYTE_COUNTS, TAG_STRIP_OFFSETS, TAG_TILE_BYTE_COUNTS, TAG_TILE_OFFSETS};
+use tiff_core::{
+    TAG_COMPRESSION, TAG_PREDICTOR, TAG_STRIP_BYTE_COUNTS, TAG_STRIP_OFFSETS, TAG_TILE_BYTE_COUNTS, TAG_TILE_OFFSETS,
+};
 
+use super::predictor;
 use crate::cache::Owner;
 
 /// A table with more entries is hidden.
@@ -30,7 +33,7 @@ pub(super) struct Column {
     is_big_endian: bool,
 }
 
-/// Shortens the long tables in the directories that the library reads.
+/// Shortens the long tables in the directories that the library reads, and drops the predictors that do not count.
 pub(super) struct Hider {
     is_big_endian: bool,
     /// The bytes of an offset, which are 8 in a BigTIFF.
@@ -67,6 +70,26 @@ fn range((start, length): (u64, u64)) -> Range<u64> {
     if start == 0 { 0..0 } else { start..start.saturating_add(length) }
 }
 
+/// Sets a directory's predictor to none, unless its compression [has one](predictor::COMPRESSIONS).
+fn drop_idle_predictor(entries: &mut [u8], word: usize, is_big_endian: bool) {
+    // A single whole number lies in its entry, in as many bytes as its type has.
+    let value_of = |tag: u16, entries: &[u8]| {
+        let mut starts = (0..entries.len() / (4 + 2 * word)).map(|entry| entry * (4 + 2 * word));
+        let start = starts.find(|&start| number(&entries[start..][..2], is_big_endian) == u64::from(tag))?;
+        let kind = number(&entries[start + 2..][..2], is_big_endian);
+        let (_, bytes) = [(1, 1), (3, 2), (4, 4), (16, 8)].into_iter().find(|&(code, _)| code == kind)?;
+        (bytes <= word).then_some(start + 4 + word..start + 4 + word + bytes)
+    };
+    let compression = value_of(TAG_COMPRESSION, entries).map(|value| number(&entries[value], is_big_endian));
+    if !compression.is_some_and(|code| predictor::COMPRESSIONS.contains(&code))
+        && let Some(value) = value_of(TAG_PREDICTOR, entries)
+    {
+        let lowest = if is_big_endian { value.end - 1 } else { value.start };
+        entries[value].fill(0);
+        entries[lowest] = 1;
+    }
+}
+
 impl Hider {
     pub fn new(is_left_alone: impl Fn(usize) -> bool + Send + 'static) -> Hider {
         Hider {
@@ -92,6 +115,7 @@ impl Hider {
         }
         let (entries, next) = bytes.split_at_mut(bytes.len() - word);
         self.next = (number(next, is_big_endian), directory + 1);
+        drop_idle_predictor(entries, word, is_big_endian);
         for entry in entries.chunks_exact_mut(4 + 2 * word).filter(|_| !(self.is_left_alone)(directory)) {
             let [tag, kind, count, start] =
                 [0..2, 2..4, 4..4 + word, 4 + word..4 + 2 * word].map(|field| number(&entry[field], is_big_endian));

@@ -45,7 +45,7 @@ An unchanged night took 2.5 s there while it trusted the versions of the annotat
 `seamline nightly` is the former script. It compares the new map with the last in squares of 256 pixels, and ranks those for review by their changed labels plus the sum of 1 less the confidence. I did not measure whether annotating them gains more than annotating others.
 
 ## What is left
-- A removed annotation is not unlearned, and a small correction can hide among many harmless ones. Both wait for the next fresh start.
+- A removed annotation was not unlearned, and a correction could hide in the sketch. Since [NU1](bugs/NU1-a-correction-drawn-smaller.md), both start afresh, and the sketch is gone.
 - On real ground the weights' misses vary so much between squares that a harmless correction may start afresh. I did not count how often. `--max-change` refuses such a night.
 - A class that is annotated for the first time always starts afresh. With 180 classes that may be often.
 - The gate learns no new ground between fresh starts.

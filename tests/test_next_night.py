@@ -76,6 +76,30 @@ def test_a_small_correction_that_contradicts_the_weights_is_learned(first):
     assert (labels[RARE] == 1).mean() > 0.9 and (corrected[RARE] == 0).mean() > 0.9 and data["changed_pixels"] == 0
 
 
+@pytest.mark.parametrize("edit", ["drawn smaller", "beside an addition", "removed"])
+def test_no_withdrawn_annotation_lives_on_in_the_weights(first, edit):
+    scene, digest, _ = first
+    annotations = scene.annotations.copy()
+    annotations[RARE] = 0 if edit == "beside an addition" else UNLABELED
+    if edit == "drawn smaller":
+        annotations[100:108, 104:120] = 0
+    elif edit == "beside an addition":
+        earlier = scene.annotations.copy()
+        earlier[120:190, 64:190] = UNLABELED
+        digest = scene.learn("sparser", earlier)[1]
+    weights = scene.folder / ("sparser.json" if edit == "beside an addition" else "first.json")
+    assert digest != scene.learn("next", annotations, "--weights", weights)[1] == scene.learn("fresh", None)[1]
+
+
+def test_small_withdrawals_add_up_to_a_fresh_start(first):
+    scene = first[0]
+    warm_start = scene.next_night(np.s_[40, :40], UNLABELED)[0]["warm_start"]
+    annotations = scene.annotations.copy()
+    annotations[40, :80] = UNLABELED
+    data, *_ = scene.learn("next", annotations, "--weights", scene.folder / "next.json")
+    assert warm_start and data["warm_start"] is None
+
+
 @pytest.mark.parametrize(("part", "classes"), [(FOREIGN, 0), (np.s_[:64], UNLABELED)], ids=["new ground", "much"])
 def test_new_ground_and_large_changes_start_afresh(first, part, classes):
     assert first[0].next_night(part, classes)[0]["warm_start"] is None
@@ -119,7 +143,7 @@ def test_no_night_reports_the_objective_of_other_data(tmp_path):
     rasters.write(scene / "features.tif", features)
     rasters.write(scene / "annotations.tif", np.where(annotations == truth, annotations, np.uint8(UNLABELED)))
     done, is_fresh = night(*warm, 200)
-    assert (done["status"], done["digest"], is_fresh) == ("converged", first["digest"], False)
+    assert (done["status"], done["digest"], is_fresh) == ("converged", night()[0]["digest"], True)
     assert done["objective"] < first["objective"] / 2
 
 

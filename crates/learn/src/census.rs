@@ -22,8 +22,9 @@ pub const SIDE: usize = 128;
 pub const SHIFT: u64 = SIDE as u64 / 2;
 /// Annotations are read in strips of so many squares.
 const STRIP_SQUARES: u32 = 32;
-/// The sums in a [`Tally`]'s sketch.
-const SKETCH: usize = 8;
+/// A [`Ledger`] counts each annotation's pixels in *cells* of this side, and has so many counters for all of those.
+const CELL_SIDE: usize = 32;
+const COUNTERS: u64 = 1 << 18;
 
 /// A square of a scene, by its row and column among the squares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,51 +74,44 @@ fn mix(number: u64) -> u64 {
     number ^ number >> 31
 }
 
-/// What is remembered of the annotations in some squares. Tallies add up, and every sum wraps around.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Tally {
-    pixels: u32,
-    digest: u32,
-    /// A count sketch (Charikar, Chen and Farach-Colton 2002): a hash of each pixel's place and class adds 1 or -1 to one
-    /// of these. The squared distance between two sketches is about the number of terms that only one of them has.
-    sketch: [i8; SKETCH],
+/// What a weights file keeps of all annotations. Its entries are shared by a hash of a scene's name and a place, so it stays
+/// under 2 MB, and its sums wrap around.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// A digest of the squares of each *account*, which shows where anything has changed.
+    digests: BTreeMap<u16, u32>,
+    /// The pixels of an annotation in a cell. Where that has fewer than before, some have been withdrawn.
+    counters: BTreeMap<u32, u32>,
 }
 
-impl Tally {
-    fn add(&mut self, other: Tally) {
-        self.pixels = self.pixels.wrapping_add(other.pixels);
-        self.digest = self.digest.wrapping_add(other.digest);
-        self.sketch.iter_mut().zip(other.sketch).for_each(|(sum, part)| *sum = sum.wrapping_add(part));
+impl Ledger {
+    /// The pixels by which its counters exceed those of `other`, each by itself.
+    fn excess_over(&self, other: &Ledger) -> u64 {
+        let excess = |(counter, count): (&u32, &u32)| count.saturating_sub(*other.counters.get(counter).unwrap_or(&0));
+        self.counters.iter().map(excess).map(u64::from).sum()
     }
 }
 
-/// The tallies of all annotations, which a weights file keeps. Squares share 65,536 accounts by a hash of their scene's
-/// name and their place, so it stays under 1.3 MB.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Ledger(BTreeMap<u16, Tally>);
-
-/// Some annotated pixels that have changed in one way. Their number is an estimate.
-#[derive(Debug, Default)]
-pub(crate) struct Change {
-    pub pixels: u64,
-    /// The annotated squares that may hold them.
-    pub squares: Vec<Entry>,
+/// The annotations of one square.
+struct Tally {
+    digest: u32,
+    /// The pixels of each annotation.
+    counts: [u16; 256],
+    /// What it adds to a ledger's counters.
+    cells: Vec<(u32, u16)>,
 }
 
-/// How annotations differ from earlier ones.
+/// How annotations differ from earlier ones. A corrected pixel is both withdrawn and new.
 #[derive(Debug, Default)]
 pub struct Changes {
-    pub(crate) added: Change,
-    /// Pixels that have another class now.
-    pub(crate) corrected: Change,
-    removed: u64,
-}
-
-impl Changes {
-    /// About how many pixels differ. It is 0 only if none does.
-    pub fn pixels(&self) -> u64 {
-        self.added.pixels + self.corrected.pixels + self.removed
-    }
+    /// The pixels that differ. It is 0 only if none does.
+    pub pixels: u64,
+    /// Those that no longer have the annotation that they had.
+    pub withdrawn: u64,
+    /// Those that have an annotation which they did not have.
+    pub(crate) new: u64,
+    /// The annotated squares that may hold those.
+    pub(crate) squares: Vec<Entry>,
 }
 
 /// A square that has annotations.
@@ -189,23 +183,26 @@ impl Census {
             let counted = Square::covering(scene, strip).filter_map(|square| {
                 let seed = mix(name ^ square.place_hash());
                 let (left, width) = square.rect(strip).map(|rect| ((rect.left - strip.left) as usize, rect.width))?;
-                let (tally, counts) =
-                    tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
-                let entry = Entry { square, pixels: tally.pixels as u16, account: seed as u16 };
-                (tally.pixels > 0).then_some((entry, tally, counts))
+                let tally = tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
+                let entry = Entry { square, pixels: tally.counts.iter().sum(), account: seed as u16 };
+                (entry.pixels > 0).then_some((entry, tally))
             });
             Ok::<_, InputError>(counted.collect::<Vec<_>>())
         };
         let strips: Vec<_> =
             (0..scenes.len()).flat_map(|at| strips(scenes[at].extent()).map(move |it| (at, it))).collect();
         workers::for_each(workers, &strips, count, |&(scene, _), counted| {
-            for (entry, tally, counts) in counted {
+            for (entry, Tally { digest, counts, cells }) in counted {
                 for ((total, richest), count) in census.class_pixels.iter_mut().zip(&mut census.richest).zip(counts) {
                     *total += u64::from(count);
                     *richest = (*richest).max((count > 0).then_some((count, entry.square)));
                 }
                 census.scene_pixels[scene] += u64::from(entry.pixels);
-                census.ledger.0.entry(entry.account).or_default().add(tally);
+                let add = |sum: &mut u32, part: u32| *sum = sum.wrapping_add(part);
+                add(census.ledger.digests.entry(entry.account).or_default(), digest);
+                for (counter, count) in cells {
+                    add(census.ledger.counters.entry(counter).or_default(), count.into());
+                }
                 census.entries.push(entry);
             }
         })?;
@@ -233,32 +230,14 @@ impl Census {
 
     /// How these annotations differ from those of an earlier ledger.
     pub fn changes_since(&self, earlier: &Ledger) -> Changes {
-        let mut squares_of: BTreeMap<u16, Vec<Entry>> =
-            earlier.0.keys().map(|&account| (account, Vec::new())).collect();
-        self.entries.iter().for_each(|&entry| squares_of.entry(entry.account).or_default().push(entry));
-        let mut changes = Changes::default();
-        for (account, squares) in squares_of {
-            let [now, then] = [&self.ledger, earlier].map(|ledger| ledger.0.get(&account).copied().unwrap_or_default());
-            if now == then {
-                continue;
-            }
-            let growth = u64::from(now.pixels.abs_diff(then.pixels));
-            let gaps = now.sketch.iter().zip(then.sketch).map(|(now, then)| now.wrapping_sub(then).unsigned_abs());
-            let distance: u64 = gaps.map(|gap| u64::from(gap).pow(2)).sum();
-            // A corrected pixel counts twice in the distance. By chance that is rarely three times what it should be.
-            let is_corrected = now.pixels.min(then.pixels) > 0 && distance >= 3 * growth;
-            let (change, pixels) = match (is_corrected, now.pixels > then.pixels) {
-                (true, _) => (&mut changes.corrected, ((distance + growth) / 2).clamp(1, now.pixels.into())),
-                (false, true) => (&mut changes.added, growth),
-                (false, false) => {
-                    changes.removed += growth;
-                    continue;
-                }
-            };
-            change.pixels += pixels;
-            change.squares.extend(squares);
-        }
-        changes
+        let (gained, withdrawn) = (self.ledger.excess_over(earlier), earlier.excess_over(&self.ledger));
+        let has_changed =
+            |entry: &Entry| self.ledger.digests.get(&entry.account) != earlier.digests.get(&entry.account);
+        let mut squares = Vec::from_iter(self.entries.iter().copied().filter(has_changed));
+        // Annotations that have only moved within their cells leave the counters as they were.
+        let new = if gained + withdrawn == 0 { squares.len() as u64 } else { gained };
+        squares.retain(|_| new > 0);
+        Changes { pixels: new.max(withdrawn), withdrawn, new, squares }
     }
 }
 
@@ -277,20 +256,25 @@ fn strips(extent: Rect) -> impl Iterator<Item = Rect> {
     })
 }
 
-/// That of the rows of one square, with its pixels of each annotation.
-fn tally<'a>(rows: impl Iterator<Item = &'a [Label]>, keys: &[Label; 256], seed: u64) -> (Tally, [u16; 256]) {
-    let (mut tally, mut counts) = (Tally::default(), [0; 256]);
+/// That of the rows of one square.
+fn tally<'a>(rows: impl Iterator<Item = &'a [Label]>, keys: &[Label; 256], seed: u64) -> Tally {
+    const ACROSS: usize = SIDE / CELL_SIDE;
+    let hash = |place: usize, label: usize| mix(seed ^ (place << 8 | usize::from(keys[label])) as u64);
+    let (mut digest, mut in_cells) = (0u32, [[0u16; 256]; ACROSS * ACROSS]);
     for (y, row) in rows.enumerate() {
         for (x, &label) in row.iter().enumerate().filter(|(_, label)| **label != UNLABELED) {
-            let hash = mix(seed ^ ((y * SIDE + x) << 8 | usize::from(keys[usize::from(label)])) as u64);
-            let sum = &mut tally.sketch[hash as usize % SKETCH];
-            *sum = sum.wrapping_add((hash >> 8 & 2) as i8 - 1);
-            tally.digest = tally.digest.wrapping_add((hash >> 32) as u32);
-            tally.pixels += 1;
-            counts[usize::from(label)] += 1;
+            digest = digest.wrapping_add((hash(y * SIDE + x, label.into()) >> 32) as u32);
+            in_cells[y / CELL_SIDE * ACROSS + x / CELL_SIDE][usize::from(label)] += 1;
         }
     }
-    (tally, counts)
+    let mut tally = Tally { digest, counts: [0; 256], cells: Vec::new() };
+    for (cell, counts) in in_cells.iter().enumerate() {
+        for (label, &count) in counts.iter().enumerate().filter(|(_, count)| **count > 0) {
+            tally.counts[label] += count;
+            tally.cells.push(((hash(cell, label) % COUNTERS) as u32, count));
+        }
+    }
+    tally
 }
 
 #[cfg(test)]
@@ -337,11 +321,31 @@ mod tests {
         Census::take(&[Arc::new(Drawn(labels.to_vec()))], &config, &[], &[], &OneThread).unwrap()
     }
 
+    fn changes(earlier: &Census, later: &Census) -> Changes {
+        later.changes_since(&earlier.ledger)
+    }
+
+    #[test]
+    fn a_correction_hides_neither_behind_a_removal_nor_behind_an_addition() {
+        let drawn = |runs: &[(usize, usize, Label)]| {
+            let mut labels = vec![UNLABELED; HEIGHT * WIDTH];
+            for (y, &(start, end, label)) in (70..170).flat_map(|y| runs.iter().map(move |run| (y, run))) {
+                labels[y * WIDTH + start..y * WIDTH + end].fill(label);
+            }
+            census(&labels)
+        };
+        let withdrawn = |earlier: &[_], later: &[_]| changes(&drawn(earlier), &drawn(later)).withdrawn;
+        assert_eq!(withdrawn(&[(70, 170, 1)], &[(100, 102, 0)]), 10_000);
+        assert_eq!(withdrawn(&[(100, 102, 1)], &[(70, 170, 0)]), 200);
+        assert_eq!(withdrawn(&[(70, 72, 1)], &[(70, 72, 0), (100, 170, 1)]), 200);
+        assert!(changes(&drawn(&[(70, 72, 1)]), &drawn(&[(72, 74, 1)])).new > 0);
+    }
+
     #[test]
     fn a_ledger_shows_where_and_how_much_annotations_have_changed() {
         let earlier: Vec<Label> = (0..HEIGHT * WIDTH).map(|at| (mix(at as u64 / 20) % 3) as Label).collect();
         let before = census(&earlier);
-        assert_eq!((before.pixels(), before.changes_since(&before.ledger).pixels()), ((HEIGHT * WIDTH) as u64, 0));
+        assert_eq!((before.pixels(), changes(&before, &before).pixels), ((HEIGHT * WIDTH) as u64, 0));
         for seed in 0..12 {
             let (side, below) =
                 ([1, 9, 60][seed % 3], |salt: usize, end: usize| mix((2 * seed + salt) as u64) % end as u64);
@@ -352,15 +356,15 @@ mod tests {
                     .for_each(|y| labels[y as usize * WIDTH + rect.left as usize..][..side].fill(label));
                 census(&labels)
             };
-            let has_all = |change: &Change| {
-                Square::covering(0, rect).all(|it| change.squares.iter().any(|entry| entry.square == it))
+            let has_all = |changes: &Changes| {
+                Square::covering(0, rect).all(|it| changes.squares.iter().any(|entry| entry.square == it))
             };
             let (area, fewer, corrected) = (rect.area() as u64, painted(UNLABELED), painted(3));
-            let (removal, addition) = (fewer.changes_since(&before.ledger), before.changes_since(&fewer.ledger));
-            assert_eq!((removal.removed, addition.added.pixels, addition.pixels()), (area, area, area), "seed {seed}");
-            let correction = corrected.changes_since(&before.ledger).corrected;
-            assert!((area / 5..=3 * area).contains(&correction.pixels), "seed {seed}: {correction:?} for {area}");
-            assert!(has_all(&addition.added) && has_all(&correction), "seed {seed}");
+            let (removal, addition) = (changes(&before, &fewer), changes(&fewer, &before));
+            assert_eq!((removal.withdrawn, addition.new, addition.pixels), (area, area, area), "seed {seed}");
+            let correction = changes(&before, &corrected);
+            assert_eq!([correction.withdrawn, correction.new, correction.pixels], [area; 3], "seed {seed}");
+            assert!(has_all(&addition) && has_all(&correction), "seed {seed}");
             assert!(side > 1 || fewer.draw(100_000) == before.draw(100_000), "seed {seed}");
             assert!(corrected.draw_with_every_class(1).iter().any(|it| it.rect(rect).is_some()), "seed {seed}");
         }

@@ -53,6 +53,8 @@ pub(super) struct Record {
     versions_digest: Option<String>,
     /// About how many annotated pixels have changed since training last started afresh.
     changed_pixels: u64,
+    /// How many of those had lost their annotation.
+    withdrawn_pixels: u64,
     footprint: Packed<Footprint>,
     ledger: Packed<Ledger>,
 }
@@ -91,6 +93,7 @@ impl LastNight {
             choice: self.choice.clone(),
             objective: self.origin.0["objective"].as_f64()?,
             changed_pixels: self.record.changed_pixels,
+            withdrawn_pixels: self.record.withdrawn_pixels,
         })
     }
 }
@@ -105,11 +108,14 @@ impl Night<'_> {
         let census = Census::take(self.opened, config, &groups, &in_order, &self.threads)?;
         let problem = Problem::of(&census.class_pixels, config, &groups);
         self.check(&problem)?;
-        let record = |warm_start: Option<&LastNight>, changed_pixels, footprint: Footprint| Record {
+        let record = |warm_start: Option<&LastNight>,
+                      [changed_pixels, withdrawn_pixels]: [u64; 2],
+                      footprint: Footprint| Record {
             warm_start: warm_start.map(|last| last.file.digest.clone()),
             problem_digest: problem.digest(&in_order).to_string(),
             versions_digest: self.versions_digest(),
             changed_pixels,
+            withdrawn_pixels,
             footprint: footprint.into(),
             ledger: census.ledger.clone().into(),
         };
@@ -129,11 +135,13 @@ impl Night<'_> {
                 {
                     let footprint =
                         last.record.footprint.extended((&scenes, &census), (&plan, Some(&focus)), &self.threads)?;
-                    let record = record(Some(last), earlier.changed_pixels + changes.pixels(), footprint);
+                    let totals =
+                        [earlier.changed_pixels + changes.pixels, earlier.withdrawn_pixels + changes.withdrawn];
+                    let record = record(Some(last), totals, footprint);
                     return Ok(Outset { source, plan, focus: Some(focus), gate: earlier.gate, record });
                 }
             }
-            warm = (changes.pixels() == 0).then_some(weights);
+            warm = (changes.pixels == 0).then_some(weights);
         }
 
         let source = self.source.clone().filtered_if_better(&census, &self.threads)?;
@@ -141,12 +149,12 @@ impl Night<'_> {
         let (plan, focus, gate) =
             Plan::survey((&scenes, &census), config, &groups, warm.as_ref(), holds_scores, &self.threads, isa)?;
         let footprint = Footprint::default().extended((&scenes, &census), (&plan, focus.as_ref()), &self.threads)?;
-        let record = record(last.as_ref().filter(|_| plan.is_warm()), 0, footprint);
+        let record = record(last.as_ref().filter(|_| plan.is_warm()), [0, 0], footprint);
         Ok(Outset { source, plan, focus, gate, record })
     }
 
-    /// Refuses weights for other bands, or for another number of classes. `None` if the file lacks the record, as those of
-    /// 0.5.0 do, or was learned from another kind of features.
+    /// Refuses weights for other bands, or for another number of classes. `None` if the file lacks the record, as those
+    /// before 0.7.0 do, or was learned from another kind of features.
     fn last_night(&self, mut file: WeightsFile, origin: Origin) -> Result<Option<LastNight>, InputError> {
         // Without a legend on both sides, classes are known only by their order.
         let mut numbers: Vec<_> = (0..self.config.labels).map(Some).collect();

@@ -4,8 +4,8 @@
 //! changed, under a prior around the earlier weights that stands for all the other annotations. So the weights move in
 //! proportion to the share of the annotations that is new.
 //!
-//! Small steps cannot mend a model that is sure and wrong, where the loss is flat, nor teach it a new kind of ground.
-//! Changes that ask for either get a fresh start. journal/a-night-builds-on-the-last.md has the other designs.
+//! Small steps cannot make a model forget an annotation, mend one that is sure and wrong, where the loss is flat, or teach
+//! it a new kind of ground. Changes that ask for any of those get a fresh start. journal/a-night-builds-on-the-last.md has the other designs.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use seamline_model::{Image, InputError, Isa, Label, Scene};
 
 use super::focus::{Focus, Squares};
 use super::plan::{Plan, examples_of};
-use crate::census::{self, Census, Change, Changes, SIDE, Square};
+use crate::census::{self, Census, Changes, SIDE, Square};
 use crate::classes::{Choice, Examples, LossShape, leads};
 use crate::evidence::{AllowedClasses, Evidence};
 use crate::sample::Sample;
@@ -47,6 +47,8 @@ pub struct Earlier {
     pub objective: f64,
     /// The annotated pixels that had changed between the last fresh start and them.
     pub changed_pixels: u64,
+    /// Those of them that had lost their annotation.
+    pub withdrawn_pixels: u64,
 }
 
 /// How a classifier does on some squares.
@@ -95,14 +97,16 @@ impl Earlier {
         workers: &dyn Workers,
         isa: Isa,
     ) -> Result<Option<(Plan, Focus)>, InputError> {
-        if self.changed_pixels.saturating_add(changes.pixels()) > census.pixels() / PIXELS_FOR_A_CHANGE {
+        if self.changed_pixels.saturating_add(changes.pixels) > census.pixels() / PIXELS_FOR_A_CHANGE
+            || self.withdrawn_pixels.saturating_add(changes.withdrawn) >= PIXELS_MIN
+        {
             return Ok(None);
         }
         let kept = self.kept(groups, census);
-        if changes.pixels() == 0 {
+        if changes.pixels == 0 {
             return Ok(Some((kept, Focus::Nothing { objective: self.objective })));
         }
-        let changed = [&changes.added.squares[..], &changes.corrected.squares].concat();
+        let changed = &changes.squares;
         let allowed_classes = AllowedClasses::new(config.labels, groups);
         let look = |squares: &[Square]| {
             let sample = Sample::within(scenes, squares, &allowed_classes, workers)?;
@@ -111,7 +115,7 @@ impl Earlier {
         };
         let record = |examples: &Examples| Record { runs: leads(&self.weights.classes, examples, isa) };
 
-        let squares = census::draw(&changed, TRAINED_PIXELS_MAX);
+        let squares = census::draw(changed, TRAINED_PIXELS_MAX);
         let (sample, examples) = look(&squares)?;
         if examples.len() == 0 {
             // There is nothing new to learn, but the earlier objective is that of other annotations.
@@ -124,26 +128,15 @@ impl Earlier {
         others.retain(|square| changed.iter().all(|entry| entry.square != *square));
         let (_, mut usual) = look(&others)?;
         let usual_record = record(&usual);
-        let asks_for_more = |change: &Change, is_new: bool| {
-            if change.pixels < PIXELS_MIN {
-                return Ok(false);
-            }
-            let own = (change.squares.len() < changed.len()).then(|| census::draw(&change.squares, TRAINED_PIXELS_MAX));
-            let own = own.map(|squares| look(&squares)).transpose()?;
-            let (sample, examples) = own.as_ref().map_or((&sample, &examples), |(sample, examples)| (sample, examples));
-            // Weights have learned from the very pixels that were corrected, so there any miss counts. The number of
-            // those pixels is an estimate, which is twice too high in one square of twenty-five.
-            let (margin, share) = if is_new { (usual_record.sure_lead(), 0.5) } else { (0.0, 0.25) };
-            let excess = record(examples).misses(margin) - usual_record.misses(margin);
-            let is_contradicted = excess * census::pixels_of(&change.squares) as f64 > share * change.pixels as f64;
-            Ok::<_, InputError>(is_contradicted || (is_new && self.is_mostly_unfamiliar(sample, isa)?))
-        };
-        if asks_for_more(&changes.corrected, false)? || asks_for_more(&changes.added, true)? {
+        let margin = usual_record.sure_lead();
+        let excess = record(&examples).misses(margin) - usual_record.misses(margin);
+        let is_contradicted = excess * census::pixels_of(changed) as f64 > changes.new as f64 / 2.0;
+        if changes.new >= PIXELS_MIN && (is_contradicted || self.is_mostly_unfamiliar(&sample, isa)?) {
             return Ok(None);
         }
 
         // Nothing says which of the squares' pixels are the new ones, so each counts as a part of one.
-        let news = (changes.added.pixels + changes.corrected.pixels) as f64 / census.pixels() as f64;
+        let news = changes.new as f64 / census.pixels() as f64;
         let ridge = STIFFNESS * Evidence::new(config, groups).examples(&sample.counts) / news;
         usual.append(examples);
         let plan = Plan { keeps_start: false, shape: LossShape::of(&usual, config.labels, isa), ..kept };

@@ -25,6 +25,11 @@ class Request(http.server.BaseHTTPRequestHandler):
     def log_message(self, *_: object) -> None:
         pass
 
+    @property
+    def is_hedge(self) -> bool:
+        """Whether it is the second try of a request that was late, which a test that counts requests must leave out."""
+        return "seamline-hedge" in self.headers
+
     def serve(self) -> None:
         url = urllib.parse.urlsplit(self.path)
         self.key = urllib.parse.unquote(url.path).removeprefix("/bucket").lstrip("/")
@@ -153,6 +158,8 @@ class Bucket(http.server.ThreadingHTTPServer):
             headers = {"ETag": tag, "Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
             if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", request.headers.get("Range", ""))):
                 return 200, headers, body
+            if int(wanted[1]) >= len(body):
+                return error(416, "InvalidRange")
             first, last = int(wanted[1]), min(int(wanted[2]), len(body) - 1)
             return 206, headers | {"Content-Range": f"bytes {first}-{last}/{len(body)}"}, body[first : last + 1]
 

@@ -21,7 +21,7 @@ def test_no_node_lists_an_input_whether_the_client_or_a_node_has_pinned_it(up, m
         bucket.upload(tmp_path / "a.zarr")
         bucket.page, bucket.meddle = (
             10_000,
-            lambda request: listings.append(request) if "list-type" in request.query else None,
+            lambda request: listings.append(request) if "list-type" in request.query and not request.is_hedge else None,
         )
         for name, value in bucket.env.items():
             monkeypatch.setenv(name, value)

@@ -37,8 +37,9 @@ LAYOUTS = {
 def test_a_request_brings_many_blocks(tmp_path, layout):
     scores = np.uint8(rasters.softmax(rasters.speckled(1, SIDE, SIDE)[1]) * 255)
     name, requests = LAYOUTS[layout](tmp_path, scores), []
-    flags = ("--scores", "probabilities", "--trust-input", "--max-rounds", 1, "--threads", 2)
+    # With several shards, the planner learns of a shard's tiles whenever a thread gets to it.
+    flags = ("--scores", "probabilities", "--trust-input", "--max-rounds", 1, "--threads", 2, "--shards", 1)
     with stores.web(tmp_path) as web, stores.serving(stores.Proxy(web, lambda _, path: requests.append(path))) as port:
         far = jobs.label(f"http://127.0.0.1:{port}/{name}", *flags)
     assert np.array_equal(far.labels, jobs.label(tmp_path / name, *flags).labels)
-    assert len(requests) < (SIDE // BLOCK) ** 2 * 3 // 4
+    assert len(requests) < (SIDE // BLOCK) ** 2 // 2

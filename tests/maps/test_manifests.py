@@ -32,14 +32,14 @@ def survey(tmp_path_factory):
 
 @pytest.fixture
 def bucket(survey, tmp_path):
-    """It notes each request for the input, as its kind and its key or prefix."""
+    """It notes each request for the input, as its kind and its key or prefix. Hedges depend on timing, and are left out."""
     server = Bucket(tmp_path)
     server.upload(survey[0])
     server.page, server.asked = 200, collections.Counter()
 
     def note(request):
         name = request.query.get("prefix", request.key)
-        if name.startswith("a.zarr"):
+        if name.startswith("a.zarr") and not request.is_hedge:
             server.asked["LIST" if "list-type" in request.query else request.command, name] += 1
 
     server.meddle = note
@@ -134,7 +134,7 @@ def test_the_sidecars_of_many_files_are_found_by_one_listing(bucket, tmp_path):
     (tmp_path / "parts/0 320.tif.aux.xml").write_text(f"<PAMDataset>{names}</PAMDataset>")
     bucket.upload(tmp_path / "parts")
     keys = []
-    bucket.meddle = lambda request: keys.append(request.key)
+    bucket.meddle = lambda request: keys.extend([request.key] * (not request.is_hedge))
     assert (
         "scale differ" in run("label", "s3://bucket/parts/*.tif", *rasters.LOGITS, "--dry-run", env=bucket.env).stderr
     )
@@ -148,7 +148,7 @@ def test_the_index_of_a_shard_is_read_once_and_must_be_sound(index_location, buc
     zarr.create_array(tmp_path / "s.zarr", data=values, chunks=(2, 256, 256), shards=shards)
     bucket.upload(tmp_path / "s.zarr")
     keys, command = [], ("label", "s3://bucket/s.zarr", *BYTES, "--trust-input", "-o", tmp_path / "map.npy")
-    bucket.meddle = lambda request: keys.append(request.key)
+    bucket.meddle = lambda request: keys.extend([request.key] * (not request.is_hedge))
     succeed(*command, env=bucket.env)
     assert (
         np.load(tmp_path / "map.npy")

@@ -104,7 +104,7 @@ def test_an_update_that_places_its_chunks_reads_the_others_only_to_copy_them(sto
     jobs.output_of(store.run(*command))
     chunks = [file for file in store.files() if re.fullmatch(r"map.zarr/labels/\d.*", file)]
     requests = []
-    store.bucket.meddle = lambda it: requests.append((it.command, it.key))
+    store.bucket.meddle = lambda it: requests.extend([(it.command, it.key)] * (not it.is_hedge))
     jobs.output_of(store.run(*command, *pinning(store, 2)))
     assert len(chunks) >= 64 and not any("/drafts/" in key and "/labels/0" in key for _, key in requests)
     assert requests.count(("GET", "map.zarr/labels/0.20")) == 1

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::remote::Remote;
 use super::turns::Turns;
+use crate::transport::AS_HEDGE;
 
 /// The whole files that a process fetches at a time from a store, and from a web server.
 const GETS_MAX: [usize; 2] = [512, 32];
@@ -117,7 +118,7 @@ impl Site {
                 break tokio::select! {
                     biased;
                     outcome = &mut first => outcome,
-                    Ok(answer) = read() => Ok(answer),
+                    Ok(answer) = AS_HEDGE.scope((), read()) => Ok(answer),
                 };
             }
         };

@@ -7,6 +7,7 @@ mod azure;
 mod congestion;
 mod environment;
 mod google;
+mod markers;
 mod pages;
 #[allow(missing_docs, reason = "many of its methods are those of a path")]
 mod place;

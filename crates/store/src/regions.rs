@@ -33,17 +33,25 @@ impl Region {
     /// Addresses and signs a request for the region that the store has named, if it has. Gives that region.
     pub async fn redirect(&self, request: &mut HttpRequest) -> object_store::Result<Option<String>> {
         let actual = self.actual.lock().unwrap().clone();
-        let Some(((configured, keys), actual)) = self.configured.get().zip(actual) else { return Ok(None) };
+        let Some(((configured, _), actual)) = self.configured.get().zip(actual) else { return Ok(None) };
         if let Some(uri) = in_region(request.uri(), configured, &actual) {
             *request.uri_mut() = uri;
         }
+        self.sign_again(request).await?;
+        Ok(Some(actual))
+    }
+
+    /// Signs a request to S3 that has been changed, for the bucket's region as far as that is known.
+    pub async fn sign_again(&self, request: &mut HttpRequest) -> object_store::Result<()> {
+        let Some((configured, keys)) = self.configured.get() else { return Ok(()) };
+        let region = self.actual.lock().unwrap().clone().unwrap_or_else(|| configured.clone());
         if request.headers_mut().remove(AUTHORIZATION).is_some() {
             let digest = request.headers().get("x-amz-content-sha256").and_then(|digest| hex::decode(digest).ok());
             let keys = keys.get_credential().await?;
-            let signer = AwsAuthorizer::new(&keys, "s3", &actual).with_sign_payload(digest.is_some());
+            let signer = AwsAuthorizer::new(&keys, "s3", &region).with_sign_payload(digest.is_some());
             signer.try_authorize(request, digest.as_deref())?;
         }
-        Ok(Some(actual))
+        Ok(())
     }
 }
 

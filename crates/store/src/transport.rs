@@ -16,6 +16,7 @@ use reqwest::header::{self, CONTENT_LENGTH};
 use reqwest::{Method, StatusCode};
 
 use crate::aws::ProfileKeys;
+use crate::markers;
 use crate::pages::take_objects;
 use crate::regions::Region;
 use crate::stray_keys::with_strays_as_folders;
@@ -45,6 +46,9 @@ tokio::task_local! {
     /// Has the task's HEAD delete its object, which is then not found. In Azure `object_store` deletes only by batches,
     /// whose parts can be given no condition.
     pub static AS_DELETION: ();
+
+    /// Marks the task's requests as second tries of late ones, so that whoever counts a store's requests can tell them apart.
+    pub static AS_HEDGE: ();
 
     /// Has the task's writes fail with [`NoRoom`], where they would wait for room.
     pub static UNLESS_FULL: ();
@@ -238,6 +242,13 @@ impl HttpService for Connector {
             *request.uri_mut() =
                 quoted_once.map_err(|why: http::uri::InvalidUri| HttpError::new(HttpErrorKind::Unknown, why))?;
         }
+        if AS_HEDGE.try_with(|()| ()).is_ok() {
+            request.headers_mut().insert("seamline-hedge", 1.into());
+        }
+        if let Some(uri) = markers::uri_with_marker(request.uri()) {
+            *request.uri_mut() = uri;
+            self.region.sign_again(&mut request).await.map_err(|why| HttpError::new(HttpErrorKind::Unknown, why))?;
+        }
         let mut answer = repeating_a_slow_try(|| self.try_once(request.clone()), is_passing).await?;
         if is_deletion && answer.status().is_success() {
             *answer.status_mut() = StatusCode::NOT_FOUND;
@@ -301,21 +312,21 @@ impl Connector {
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (is_read, began) = (request.method().is_safe(), Instant::now());
         let has_body = request.method() != Method::HEAD;
-        let asks_for_a_listing = |query: &str| query.split('&').any(|it| ["list-type=2", "comp=list"].contains(&it));
-        let is_listing = request.uri().query().is_some_and(asks_for_a_listing);
-        let is_azure = request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "comp=list"));
+        let query = request.uri().query().unwrap_or_default().to_owned();
+        let is_azure = query.split('&').any(|pair| pair == "comp=list");
+        let is_listing = is_azure || query.split('&').any(|pair| pair == "list-type=2");
         let batch = request.body().as_bytes().filter(|_| request.uri().query() == Some("delete")).cloned();
         let answer = self.note_contact(self.send(request).await, began)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
-        if bytes.is_some_and(|bytes| bytes > if is_listing { UNDECLARED_BYTES_MAX as u64 } else { SHORT_BYTES_MAX }) {
+        if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) && !is_listing {
             return Ok(answer);
         }
         let (mut head, body) = answer.into_parts();
         let mut parts = body.bytes_stream();
-        let mut body = Vec::with_capacity(bytes.filter(|_| has_body).unwrap_or(0) as usize);
+        let mut body = Vec::with_capacity(bytes.filter(|_| has_body).unwrap_or(0).min(SHORT_BYTES_MAX) as usize);
         while let Some(part) = parts.try_next().await.map_err(|it| HttpError::new(HttpErrorKind::Interrupted, it))? {
             body.extend_from_slice(&part);
-            if body.len() > UNDECLARED_BYTES_MAX {
+            if bytes.is_none() && body.len() > UNDECLARED_BYTES_MAX {
                 let why = io::Error::other("the server sends a long answer without saying how long");
                 return Err(HttpError::new(HttpErrorKind::Unknown, why));
             }
@@ -327,6 +338,7 @@ impl Connector {
         } else if is_listing && head.status.is_success() && !is_a_listing(&body) {
             head.status = TO_RETRY;
         } else if is_listing {
+            body = markers::with_token(body, &query).map_err(|why| HttpError::new(HttpErrorKind::Unknown, why))?;
             let _ = LISTED.try_with(|listed| {
                 let (objects, rest) = (!is_azure).then(|| take_objects(&body)).flatten().unzip();
                 *listed.lock().unwrap() = objects.unwrap_or_default();

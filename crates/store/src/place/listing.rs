@@ -24,6 +24,7 @@ use super::remote::{Remote, explain};
 use super::store::connect_for_pages;
 use super::versionless::check_listed;
 use super::{ListedFile, Place, Stamp, Visits, moment};
+use crate::markers::is_marker;
 use crate::threads::Context;
 use crate::transport::LISTED;
 
@@ -278,6 +279,8 @@ impl<E: Send> Listing<'_, E> {
             self.ranges.fetch_sub(1, SeqCst);
             return Ok((self.visit)(objects));
         };
+        // Such a store may pass over the start of a range, and list each from the first key.
+        range.may_cut &= !is_marker(&token);
         if range.may_cut && objects.len() >= TELLING_NAMES_MIN {
             let [first, last] = [0, objects.len() - 1].map(|place| objects[place].location.as_ref());
             let mut cuts = cuts(first, last, self.prefix.len());

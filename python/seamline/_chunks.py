@@ -61,6 +61,8 @@ class ChunkedArray:
     """A Zarr array of version 2 with the axes (bands, y, x). Each chunk is a square with all the bands."""
 
     METADATA_FILE = ".zarray"
+    ATTRIBUTES_FILE = ".zattrs"
+    """It outlasts the metadata, which an update withdraws."""
     GROUP_FILES: Sequence[str] = (".zmetadata", ".zgroup")
     """Those that make a group of it."""
 
@@ -86,6 +88,14 @@ class ChunkedArray:
     def find(self, rows: int, columns: int) -> Array:
         """Whether each chunk has been written, by rows and columns."""
         return np.frombuffer(self.folder.find_chunks(rows, columns), bool).reshape(rows, columns)
+
+    def final_key(self, window: Window) -> str:
+        """That of the file from which readers take it."""
+        return self.key(window.top, window.left)
+
+    def find_final(self, rows: int, columns: int) -> Array:
+        """Whether each window's such file has been written."""
+        return self.find(rows, columns)
 
     def remove(self, windows: Iterable[Window]) -> None:
         self.folder.remove([self.key(window.top, window.left) for window in windows])
@@ -115,8 +125,8 @@ class ChunkedArray:
         return np.frombuffer(content, np.uint8).reshape(-1, self.side, self.side)[:, : window.height, : window.width]
 
     def attributes(self) -> dict[str, Any]:
-        """Those that it was first finished with, if it has been."""
-        return dict(json.loads(self.folder.get(".zattrs") or "{}"))
+        """Those that it was finished with, if it has been."""
+        return dict(json.loads(self.folder.get(self.ATTRIBUTES_FILE) or "{}"))
 
     def finish(self, shape: Sequence[int], kind: Any, attributes: dict[str, Any]) -> None:
         """Makes it an array."""

@@ -56,7 +56,9 @@ class Task:
     """Whether the window was not stored, since that must wait for another to clear the network."""
     purpose: Purpose = Purpose.STORE
     stamp: int | None = None
-    """That of a window which this task has stored or surveyed."""
+    """That of this task's input with the chunk that is stored."""
+    is_disputed: bool = False
+    """Whether that chunk has other values than this task has made."""
 
 
 Make = Callable[[Iterator[Task], int], Generator[Task, None, None]]
@@ -149,9 +151,15 @@ class Maker:
                 why = f"was begun with classes {classes}, and not {chunk.classes}, as on {task.part}"
                 raise Failed(f"{self.store.name} {why}")
             if task.purpose is Purpose.STORE:
-                tail = self.store.put(task.part, chunk, task.is_stored, task.is_check)
-                return replace(task, stamp=stamp_of(digest, tail) if tail else None)
+                tail, differs = self.store.put(task.part, chunk, task.is_stored, task.is_check)
+                return replace(task, stamp=stamp_of(digest, tail), is_disputed=differs)
         return task
+
+
+def as_image(reader: _native.Reader) -> tuple[_native.Reader, str]:
+    """It as a guide is read, so that a clear collar has no data, and the version of the pixels that this gives."""
+    image = reader.as_image()
+    return (image, f"{reader.version} with its alpha settled") if image else (reader, reader.version)
 
 
 def read_window(plan: Plan, reader: _native.Reader, interest: Interest | None, part: Window) -> Input:

@@ -15,7 +15,7 @@ from . import _native
 from ._chunks import Window
 from ._errors import Error, Failed
 from ._interest import Interest
-from ._making import Input, Maker, Purpose, Task, read_window
+from ._making import Input, Maker, Purpose, Task, as_image, read_window
 from ._networks import Head, Network, as_function, for_sending
 from ._placement import Placement
 from ._predictions import Plan, Predictions
@@ -129,7 +129,8 @@ def run_on_worker(setup: WorkerSetup, tasks: list[Task], sent: dict[Window, Inpu
         network, interest = importlib.import_module("ray").get([setup.network, setup.interest])
         network = as_function(network, Head(setup.plan.scores, setup.plan.network_output), setup.threads)
         reader = setup.placement.reader(setup.image) if setup.placement and setup.image else None
-        if reader and reader.version != setup.plan.image_version:
+        reader, version = as_image(reader) if reader else (None, setup.plan.image_version)
+        if version != setup.plan.image_version:
             fix = "all must share it, and it must not change"
             raise Failed(f"a worker sees another {setup.image} than this process; {fix}")
         loaded[setup.run] = network, Predictions(setup.output, setup.plan, setup.is_update), reader, interest

@@ -3,6 +3,9 @@
 A chunk is written once. A run that makes a window whose chunk exists compares the two, and it makes every window unless
 the store *vouches* for its network. So a run that ends has a store of its own network's output, whoever else wrote to it.
 Only an update removes chunks. It does so between two entries of a numbered log, which it cannot write if another got there first.
+
+A run that finds a later entry than its own has been *overtaken*, and ends. It may write once more before it finds out, since
+Zarr fixes the names of the chunks. So in a store with a log, a run relies on no chunk without a stamp of its own image.
 """
 
 from __future__ import annotations
@@ -24,7 +27,7 @@ from . import _native
 from ._calls import log
 from ._chunks import Array, ChunkedArray, Coordinate, Window, put_json, runs_of
 from ._errors import BadInput, Failed
-from ._shards import ShardedArray, shard_side
+from ._shards import TAIL_BYTES, ShardedArray, shard_side
 
 Georeference = tuple[str | None, Sequence[float] | None]
 
@@ -38,12 +41,16 @@ CHANGED_FILE = "changed"
 MIXED_FILE = "mixed"
 # The log of updates. Its last entry overrules the plan's version of the image.
 UPDATES_FOLDER = "updates"
+# The attributes that say where a store lies.
+PLACE_KEYS = ("crs", "GeoTransform")
 # Two processors may round a probability's byte differently, but by no more than this.
 ROUNDING = 2
 # The window on which a known network is checked is picked from among so many that are not blank.
 PROBE_CANDIDATES = 16
 # An image of more pixels than these is stored in shards, unless the caller says otherwise.
 UNSHARDED_PIXELS_MAX = 1 << 28
+# An update looks at the log again after removing so many windows.
+REMOVED_AT_ONCE = 256
 
 START_AFRESH = "remove it, or name another output"
 
@@ -81,6 +88,10 @@ class Plan:
 def is_of_a_group(saved: dict[str, Any]) -> bool:
     """Before 0.4.0 a store was a bare array. Its plan may not describe all its chunks, and names the image otherwise."""
     return "variable" in saved
+
+
+class Disturbed(Failed):
+    """A run that this one has overtaken has changed the store. Another look at all windows mends that."""
 
 
 class Predictions:
@@ -136,7 +147,7 @@ class Predictions:
             saved = dict(json.loads(self.folder.get(PLAN_FILE) or "{}"))
             self._entries = self._last_entry(UPDATES_FOLDER) if saved else 0
             if self._entries:
-                saved |= json.loads(self.folder.get(f"{UPDATES_FOLDER}/{self._entries}") or "")
+                saved |= self._entry(self._entries)
         except (json.JSONDecodeError, UnicodeError, TypeError):
             raise BadInput(f"{self.name} has a damaged {PLAN_FILE}; {START_AFRESH}") from None
         # What is not compared here shows in the windows.
@@ -153,38 +164,78 @@ class Predictions:
         return saved
 
     def may_be_outdated(self) -> bool:
-        """Whether it may have windows of another image. An update that was overtaken can store one at any time."""
-        return bool(self.saved) and (self.is_update or self._entries > 0)
+        """Whether it may have windows of another image."""
+        return bool(self.saved) and (self.is_update or self.has_log())
 
-    def check_can_be_updated(self, georeference: Georeference) -> None:
+    def has_log(self) -> bool:
+        """If so, a run that was overtaken can store a window of another image at any time."""
+        return self._entries > 0
+
+    def check_is_not_overtaken(self) -> None:
+        """If it is, it may have finished the store under the other run's hands, and then closes it again."""
+        if (last := self._last_entry(UPDATES_FOLDER)) == self._entries:
+            return
+        if self._entry(last).get("is_removing") or not self._has_final_files():
+            self._withdraw_array()
+        raise self._overtaken()
+
+    def _overtaken(self) -> Failed:
+        return Failed(f"another call is updating {self.name}; repeat this one when that has ended")
+
+    def _has_final_files(self) -> bool:
+        return bool(self.array.find_final(self.rows, self.columns)[self._wanted].all())
+
+    def check_can_be_updated(self, image: _native.Reader) -> None:
         if not self.is_group:
             raise BadInput(
                 f"{self.name} is older than 0.4.0, and cannot tell which windows have changed; {START_AFRESH}"
             )
-        if before := self.array.attributes():
-            now = placing(georeference)
-            if any(before.get(key) != now.get(key) for key in ("crs", "GeoTransform")):
+        if before := self.saved.get("place") or self.array.attributes():
+            crs, numbers = map(before.get, PLACE_KEYS)
+            if not image.lies_at(crs, [float(it) for it in numbers.split()] if numbers else None):
                 raise BadInput(f"{self.name} was made of an image that lies elsewhere; {START_AFRESH}")
 
     def adopt_image(self, stale: Array) -> None:
         """Removes these windows, after which the store is an unfinished one of this run's image."""
-
-        def note(is_removing: bool) -> None:
-            self._entries += 1
-            entry = {"image_version": self.plan.image_version, "is_removing": is_removing, "run": uuid.uuid4().hex}
-            name, content = f"{UPDATES_FOLDER}/{self._entries}", json.dumps(entry).encode()
-            # A request whose answer was lost is repeated, and then finds its own entry.
-            if not self.folder.put(name, content) and self.folder.get(name) != content:
-                raise Failed(f"another call is updating {self.name}; repeat this one when that has ended")
-
         is_current = self.saved["image_version"] == self.plan.image_version and not self.saved.get("is_removing")
         if is_current and not len(stale):
             return
+        # The log keeps the store's place, since `finish` may have to replace the attributes.
+        attributes = self.array.attributes()
+        place = self.saved.get("place") or {key: attributes.get(key) for key in PLACE_KEYS if attributes}
+
+        def note(is_removing: bool) -> None:
+            entry = {"image_version": self.plan.image_version, "is_removing": is_removing, "place": place}
+            if not self._append(self._entries + 1, entry):
+                raise self._overtaken()
+            self._entries, self.saved = self._entries + 1, self.saved | entry
+
         note(is_removing=True)
-        if len(stale):
+        parts = sorted(map(self.window, stale), key=self.array.final_key)
+        for first in range(0, len(parts), REMOVED_AT_ONCE):
+            self.check_is_not_overtaken()
             self._withdraw_array()
-        self.array.remove(map(self.window, stale))
+            try:
+                self.array.remove(parts[first : first + REMOVED_AT_ONCE])
+            finally:
+                self._own_up_if_overtaken()
         note(is_removing=False)
+
+    def _own_up_if_overtaken(self) -> None:
+        """It may have removed a window on which a later run relies. So it overtakes that one in turn, and closes the store."""
+        while (last := self._last_entry(UPDATES_FOLDER)) != self._entries:
+            if self._append(last + 1, self._entry(last) | {"is_removing": True}):
+                self._withdraw_array()
+                raise self._overtaken()
+
+    def _entry(self, number: int) -> dict[str, Any]:
+        return dict(json.loads(self.folder.get(f"{UPDATES_FOLDER}/{number}") or ""))
+
+    def _append(self, number: int, entry: dict[str, Any]) -> bool:
+        """Whether no other run has written that entry first."""
+        name, content = f"{UPDATES_FOLDER}/{number}", json.dumps(entry | {"run": uuid.uuid4().hex}).encode()
+        # A request whose answer was lost is repeated, and then finds its own entry.
+        return self.folder.put(name, content) or self.folder.get(name) == content
 
     def _withdraw_array(self) -> None:
         """Undoes `finish`, since other readers would take a missing window for one without data."""
@@ -257,26 +308,37 @@ class Predictions:
                 self._adopt_plan()
         return int(self.saved["classes"])
 
-    def put(self, part: Window, chunk: _native.Chunk, is_stored: bool, is_check: bool) -> bytes | None:
-        """Stores a window in one request and gives its tail, or compares it with the stored one. A run's checks come before its other windows."""
+    def put(self, part: Window, chunk: _native.Chunk, is_stored: bool, is_check: bool) -> tuple[bytes, bool]:
+        """Stores a window in one request, or compares it with the stored one. A run's checks come before its other windows.
+
+        Gives the tail of the chunk that is stored, and whether that differs.
+        """
         if not is_stored:
             with self._lock:
                 if not (self.plan.has_network_of(self.saved) or self._has_noted_change):
                     self.folder.put(CHANGED_FILE, b"")
                     self._has_noted_change = True
             if tail := self.array.put_chunk(part, chunk):
-                return tail
-        self._compare(part, self.array.as_bytes(chunk.content(), part), is_check)
-        return None
+                return tail, False
+        return self._compare(part, self.array.as_bytes(chunk.content(), part), is_check)
 
-    def _compare(self, part: Window, probabilities: Array, is_check: bool = False) -> None:
-        stored = self.array.get_bytes(part)
-        if (np.maximum(stored, probabilities) - np.minimum(stored, probabilities)).max() > ROUNDING:
-            if not is_check:
-                self.folder.put(MIXED_FILE, b"")
-            raise BadInput(
-                f"{self.name} was begun with another network or image, which gave other values on {part}; {START_AFRESH}"
-            )
+    def _compare(self, part: Window, probabilities: Array, is_check: bool = False) -> tuple[bytes, bool]:
+        """Where another image may explain a difference, it is left to the caller."""
+        content = self.array.stored(part)
+        if not content and self._last_entry(UPDATES_FOLDER):
+            return b"", True
+        stored = self.array.decode(content, part)
+        differs = bool((np.maximum(stored, probabilities) - np.minimum(stored, probabilities)).max() > ROUNDING)
+        if differs and (is_check or not self._last_entry(UPDATES_FOLDER)):
+            raise self.refusal_of_network(part, is_check)
+        return content[-TAIL_BYTES:], differs
+
+    def refusal_of_network(self, part: Window, is_check: bool = False) -> BadInput:
+        """Unless that has shown in a check, this run may have stored windows beside the other network's."""
+        if not is_check:
+            self.folder.put(MIXED_FILE, b"")
+        why = f"was begun with another network or image, which gave other values on {part}"
+        return BadInput(f"{self.name} {why}; {START_AFRESH}")
 
     def unpacked(self) -> list[Window]:
         """The shards that are yet to be packed."""
@@ -292,7 +354,8 @@ class Predictions:
     def finish(self, georeference: Georeference, has_holes: bool) -> None:
         """A hole is 0 in every class. That is no fill value, or xarray would mask each class that is merely unlikely."""
         self._check_is_unmixed()
-        saved = self._read_plan()
+        self.check_is_not_overtaken()
+        saved = self.saved
         shape = (saved["classes"], *self.plan.image_shape[1:])
         attributes = (
             {"_ARRAY_DIMENSIONS": ["band", "y", "x"], "proj:shape": shape[1:]}
@@ -300,10 +363,14 @@ class Predictions:
             | ({"nodata": 0} if has_holes else {})
         )
         if self.is_group:
+            if has_holes and (before := self.array.attributes()) and "nodata" not in before:
+                self._withdraw_array()
+                self.array.folder.remove([self.array.ATTRIBUTES_FILE])
             # With a plan of its own, the array is still a store if it is moved out of the group.
             put_json(self.array.folder, PLAN_FILE, {key: it for key, it in saved.items() if key != "variable"})
             files = self.array.metadata(shape, np.uint8, attributes)
             self.array.finish_group(self.folder, VARIABLE, files, centres(georeference, *shape[1:]))
+            self.check_is_not_overtaken()
             return
         self.array.finish(shape, np.uint8, attributes)
         crs, transform = _native.Reader(self.name).georeference

@@ -7,7 +7,6 @@ it, and overrules any that is still staged. An update stages a shard's sound win
 
 from __future__ import annotations
 
-import json
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -20,8 +19,6 @@ from ._errors import Failed
 
 # The folder of the store in which windows are staged.
 STAGED_FOLDER = "windows"
-# Outlasts the array's metadata, which an update withdraws.
-ATTRIBUTES_FILE = "attributes.json"
 # A shard is held in memory while it is packed, so it has at most so many pixels and windows a side.
 SHARD_PIXELS, SHARD_WINDOWS = 4096, 8
 REQUESTS_AT_ONCE = 16
@@ -80,6 +77,7 @@ class ShardedArray(ChunkedArray):
     """A Zarr array of version 3. Its chunks are those of a `ChunkedArray`."""
 
     METADATA_FILE = "zarr.json"
+    ATTRIBUTES_FILE = "attributes.json"
     GROUP_FILES = ("zarr.json",)
 
     def __init__(self, name: str, side: int, shard: int, store: str, wanted: Callable[[], Array]) -> None:
@@ -118,9 +116,18 @@ class ShardedArray(ChunkedArray):
     def find(self, rows: int, columns: int) -> Array:
         # Windows move from the first listing to the second, so none is missed.
         is_staged = self.staged.find(rows, columns)
-        is_packed = self.shards.find(-(-rows // self.count), -(-columns // self.count))
-        around = np.ix_(np.arange(rows) // self.count, np.arange(columns) // self.count)
-        return np.asarray(is_staged | (is_packed[around] & self.wanted()))
+        return np.asarray(is_staged | (self.find_final(rows, columns) & self.wanted()))
+
+    def final_key(self, window: Window) -> str:
+        return self.shards.key(window.top, window.left)
+
+    def find_final(self, rows: int, columns: int) -> Array:
+        return self.by_windows(self.shards.find(-(-rows // self.count), -(-columns // self.count)))
+
+    def by_windows(self, flags: Array) -> Array:
+        """The flag of each window's shard."""
+        rows, columns = self.wanted().shape
+        return np.asarray(flags[np.ix_(np.arange(rows) // self.count, np.arange(columns) // self.count)])
 
     def put_chunk(self, window: Window, chunk: _native.Chunk) -> bytes | None:
         """If another run has packed its shard meanwhile, `pack` compares the two."""
@@ -147,7 +154,7 @@ class ShardedArray(ChunkedArray):
         places = np.argwhere(self.shards_with(self.staged.find(*self.wanted().shape))) * self.shard
         return [Window(top, left, self.shard, self.shard) for top, left in places.tolist()]
 
-    def pack(self, shard: Window, compare: Callable[[Window, Array], None]) -> None:
+    def pack(self, shard: Window, compare: Callable[[Window, Array], object]) -> None:
         """If the shard has been written already, `compare` is given each staged window whose bytes differ from it."""
         parts = self.wanted_in(shard)
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
@@ -181,9 +188,6 @@ class ShardedArray(ChunkedArray):
             list(pool.map(stage, (part for part in parts if self.place(part) not in places)))
         self.shards.remove([shard])
 
-    def attributes(self) -> dict[str, Any]:
-        return dict(json.loads(self.folder.get(ATTRIBUTES_FILE) or "{}"))
-
     def metadata(self, shape: Sequence[int], kind: Any, attributes: dict[str, Any]) -> dict[str, Any]:
         layout = {
             "chunk_shape": [shape[0], self.side, self.side],
@@ -193,7 +197,7 @@ class ShardedArray(ChunkedArray):
         }
         codecs = [{"name": "sharding_indexed", "configuration": layout}]
         array = array_metadata(shape, [shape[0], self.shard, self.shard], kind, codecs, attributes)
-        return {ATTRIBUTES_FILE: attributes, self.METADATA_FILE: array}
+        return {self.ATTRIBUTES_FILE: attributes, self.METADATA_FILE: array}
 
     def finish_group(
         self, group: _native.Folder, variable: str, metadata: dict[str, Any], coordinates: dict[str, Coordinate]

@@ -34,7 +34,8 @@ def test_the_command_of_an_old_job_with_a_manifest_writes_its_result(release, ol
     repeat = jobs.run(*old["command"].split(), "--state", spec.parent, "-o", "out.tif")
     if kind == "mosaic":
         # Its version covers the paths of its files, which have moved.
-        assert repeat.returncode == 2 and "fetch --state" in repeat.stderr
+        has_this_engine = old["report"]["engine"] in jobs.succeed("--version")
+        assert repeat.returncode == 2 and ("has changed since" if has_this_engine else "fetch --state") in repeat.stderr
     else:
         assert repeat.returncode == 0 and corpus.digest_of_file(Path("out.tif")) == old["digest"]
 

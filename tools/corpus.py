@@ -25,6 +25,8 @@ WINDOW, HALO = 32, 8
 
 def having(part: str) -> list[str]:
     """The releases that have stored a part which not all have."""
+    if part in ("rows", "series", "trees", "shards", "census"):
+        return [release for release in RELEASES if tuple(map(int, version(release).split("."))) >= (0, 6)]
     if part in ("companions", "interrupted", "manifests"):
         return [release for release in RELEASES if release not in [*CONVERTED, "0.4.0", "0.4.0-early", "0.5.0-early"]]
     lacking = {"own_etcd": ["0.4.0"], "versions": [*CONVERTED, "0.4.0"]}.get(part, [*CONVERTED, "0.4.0-early"])

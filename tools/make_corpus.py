@@ -3,7 +3,7 @@
     PYTHON tools/make_corpus.py PROGRAM [PART ...]
 
 PROGRAM is that release's `seamline`, and PYTHON imports its package and `onnx`. All inputs are made up here.
-The variable RELEASE names the folder, if two builds have one version.
+The variable RELEASE names the folder, if two builds have one version. For 0.6.0, EARLIER is the program of 0.5.0.
 """
 
 import contextlib
@@ -40,12 +40,12 @@ NODES = "--threads 1 --memory 1GiB --disk 4GiB"
 ETCD = "http://127.83.0.1:2379"
 
 
-def attempt(line: str) -> subprocess.CompletedProcess[str]:
-    return subprocess.run([PROGRAM, *line.split()], capture_output=True, text=True, timeout=300, check=False)
+def attempt(line: str, program: str = PROGRAM) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([program, *line.split()], capture_output=True, text=True, timeout=300, check=False)
 
 
-def run(line: str) -> str:
-    process = attempt(line)
+def run(line: str, program: str = PROGRAM) -> str:
+    process = attempt(line, program)
     if process.returncode:
         raise RuntimeError(f"seamline {line}: {process.stderr}")
     return process.stdout
@@ -586,11 +586,154 @@ def manifests() -> Any:
     return expected
 
 
+def write_wide(path: str, height: int, width: int, seed: int, classes: int = 3, **layout: Any) -> None:
+    """Logits in which no two tiles are alike. Without a layout the file is in strips."""
+    truth = np.random.default_rng(seed).integers(classes, size=(height // 16, width // 16)).repeat(16, 0).repeat(16, 1)
+    where = {"crs": "EPSG:32633", "transform": rasterio.Affine(1, 0, 500000, 0, -1, 4100000), "compress": "deflate"}
+    with rasterio.open(path, "w", "GTiff", width, height, classes, dtype="float32", **where, **layout) as file:
+        file.write(np.float32(2.5) * (truth == np.arange(classes)[:, None, None]))
+
+
+def run_by_rows(it: Cluster, bucket: stores.S3) -> Any:
+    """Runs jobs whose inputs in a store decide the order of their tiles, and one of the usual order. Gives the contents."""
+    inputs, url = f"{it.part}/bucket/inputs", f"{bucket.url}/inputs"
+    Path(inputs).mkdir(parents=True)
+    for seed, name in enumerate(["strips", "later"]):
+        write_wide(f"{inputs}/{name}.tif", 192, 1280, seed)
+    write_wide(f"{inputs}/squares.tif", 192, 1280, 2, tiled=True)
+    write_wide(f"{inputs}/stack.tif", 192, 1280, 3, classes=24, tiled=True, interleave="band")
+    bucket.upload(f"{it.part}/bucket")
+    begin(it)
+    label = "--scores logits --tile 64"
+    lines = {name: f"label {url}/{name}.tif {label}" for name in ("strips", "squares", "stack")}
+    lines["window"] = f"{lines['strips']} --window 32,64,150x1100"
+    lines["marginals"] = f"marginals {url}/strips.tif --scores logits --tile 64"
+    lines["series"] = f"label {url}/strips.tif {url}/later.tif {label}"
+    for name, line in lines.items():
+        it.finish(name, line, "user")
+    expected = it.contents(without_result=("series",))
+    run(it.line(f"fetch series -o {it.part}-{{date}}.tif"))
+    dates = {date: corpus.digest_of_file(Path(f"{it.part}-{date}.tif")) for date in ("strips", "later")}
+    return expected | {"dates": dates}
+
+
+def rows() -> Any:
+    """A cluster with a store, and a `--state` folder, whose jobs are stored row by row."""
+    it = Cluster("rows")
+    with stores.s3("rows") as bucket:
+        os.environ.update(bucket.env())
+        with it.up(f"--nodes 3 --store {bucket.url}/cluster --allow-read {bucket.url}/inputs"):
+            expected = run_by_rows(it, bucket)
+        line = f"label {bucket.url}/inputs/strips.tif --scores logits --tile 64 --state rows/state"
+        expected["alone"] = written(line, "rows.npy")
+        bucket.download("rows/bucket", "cluster")
+    return expected
+
+
+def harmed() -> Any:
+    """The same jobs, after 0.5.0 has recovered the cluster from its store and dropped their order from their headers."""
+    it, earlier, disk = Cluster("harmed"), os.environ["EARLIER"], "harmed/cluster/n1"
+    with stores.s3("harmed") as bucket:
+        os.environ.update(bucket.env())
+        roots = f"--store {bucket.url}/cluster --allow-read {bucket.url}/inputs"
+        run(f"cluster up {it.folder} {NODES} --nodes 1 {roots}", earlier)
+        run(f"cluster down {it.folder}", earlier)
+        shutil.copytree(disk, "harmed/copy")
+        with it.up(""):
+            expected = run_by_rows(it, bucket)
+        shutil.rmtree(disk)
+        Path("harmed/copy").rename(disk)
+        try:
+            run(f"cluster start {it.folder} n1", earlier)
+            until(lambda: '"recovered":true' in attempt(f"cluster recover {it.folder} --json", earlier).stdout)
+            run(it.line("fetch strips -o harmed.npy"), earlier)
+        finally:
+            run(f"cluster down {it.folder}", earlier)
+        if corpus.digest_of_file(Path("harmed.npy")) == expected["jobs"]["strips"]["digest"]:
+            raise RuntimeError("the map is not scrambled")
+        # This release then stores the damaged headers again, with their fields at the defaults.
+        with it.up(""):
+            it.finish("after", "label mosaic:16x16", "user")
+            expected["jobs"]["after"] = {"status": it.status("after")} | it.result("after", "label")
+        bucket.download("harmed/bucket", "cluster")
+    return expected
+
+
+def series() -> Any:
+    """The maps of three dates with their map of change, in two versions. The second has the first of two corrections."""
+    dates = ["2022", "2023", "2024"]
+    for seed, date in enumerate(dates):
+        write_scene(Path("series/scene"), 160, seed)
+        Path("series/scene/features.tif").rename(f"series/{date}.tif")
+    write_pins("series", "series/scene/annotations.tif")
+    command = "label " + " ".join(f"series/{date}.tif" for date in dates) + " --scores logits --tile 64"
+    expected: dict[str, Any] = {"command": command}
+    for ending in ("tif", "vrt", "zarr"):
+        Path(f"series/{ending}").mkdir()
+        outputs = f"-o series/{ending}/{{date}}.{ending} --change series/{ending}/change.{ending}"
+        names, runs = [f"series/{ending}/{name}.{ending}" for name in [*dates, "change"]], []
+        for options in ("", "--update --pins 2024=series/first.tif"):
+            report = events(f"{command} {options} {outputs}")[-1]
+            runs.append({"report": report, "digests": [corpus.digest_of_file(Path(name)) for name in names]})
+        expected[ending] = {"outputs": outputs, "names": names, "runs": runs}
+    return expected
+
+
+def trees() -> Any:
+    """Maps so wide that their proofs have a level of nodes, and that an update of the `.vrt` shares its parent's pieces."""
+    width = 66 * 1024
+    write_wide("trees/scores.tif", 32, width, 0, classes=2, tiled=True)
+    with rasterio.open("trees/scores.tif") as scores:
+        wrong, profile = scores.read().argmin(0)[None].astype(np.uint8), scores.profile
+    pins = np.full_like(wrong, 255)
+    for name, left in [("first", 100), ("both", 40000)]:
+        pins[:, 8:16, left : left + 8] = wrong[:, 8:16, left : left + 8]
+        with rasterio.open(f"trees/{name}.tif", "w", **profile | {"count": 1, "dtype": "uint8", "nodata": 255}) as file:
+            file.write(pins)
+    command = "label trees/scores.tif --scores logits --tile 256"
+    lines = [command, f"{command} --update --pins trees/first.tif"]
+    names = [f"trees/map.{ending}" for ending in ("tif", "vrt", "zarr")]
+    return {"command": command} | {name: [written(line, name) for line in lines] for name in names}
+
+
+def shards() -> Any:
+    """A finished `predict` store in shards, and one whose run was interrupted."""
+    import seamline
+
+    image = np.random.default_rng(0).integers(0, 256, (3, 10, 24), np.uint8).repeat(16, 1).repeat(16, 2)
+    np.save("shards/image.npy", image)
+
+    def interrupt(event: Any) -> None:
+        if event["done"] > 0.3:
+            raise KeyboardInterrupt
+
+    settings = corpus.WINDOW, corpus.HALO
+    name = seamline.predict(corpus.network, image, "shards/finished.zarr", *settings, shards=True)
+    with contextlib.suppress(KeyboardInterrupt):
+        seamline.predict(
+            corpus.network, image, "shards/partial.zarr", *settings, shards=True, workers=1, progress=interrupt
+        )
+    return {"digest": corpus.digest(seamline.label(name, scores="probabilities", smoothing=0).labels)}
+
+
+def census() -> Any:
+    """Weights that keep a census of their annotations, and what learning from them gave after a small correction."""
+    write_scene(Path("census/scenes/a"), 512, 4)
+    command = "learn census/scenes --legend inputs/legend.json --tile 64 --max-rounds 20"
+    run(f"{command} -o census/weights.json")
+    with rasterio.open("census/scenes/a/annotations.tif", "r+") as file:
+        window = (8, 24), (8, 24)
+        file.write((file.read(window=window) + 1) % 3, window=window)
+    return {"command": command, "report": events(f"{command} --weights census/weights.json -o census.json")[-1]}
+
+
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
     parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
         RELEASE, [own_etcd, versions, updates, holes, patches, parents, store, companions, interrupted, manifests]
     )
+    if tuple(map(int, VERSION.split("."))) >= (0, 6):
+        parts += [rows, series, trees, shards, census] + [harmed] * (RELEASE == "0.6.0")
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)
     for make in parts:

@@ -38,3 +38,13 @@ def test_an_update_of_an_old_store_goes_by_its_stamps(release, tmp_path):
     image[:, :4, :4] ^= 1
     seamline.predict(tmp_path / "predict/network.onnx", image, store, corpus.WINDOW, corpus.HALO, update=True)
     assert [path for path, _ in chunks.items() - times_of_chunks(store).items()] == [store / "probabilities/0/0/0"]
+
+
+@pytest.mark.parametrize("release", corpus.having("shards"))
+@pytest.mark.parametrize("state", ["partial", "finished"])
+def test_the_call_that_began_an_old_store_in_shards_finishes_it(release, state, tmp_path):
+    expected = corpus.unpack(release, "shards", tmp_path)
+    store, image = tmp_path / f"shards/{state}.zarr", np.load(tmp_path / "shards/image.npy")
+    name = seamline.predict(corpus.network, image, store, corpus.WINDOW, corpus.HALO)
+    assert corpus.digest(seamline.label(name, scores="probabilities", smoothing=0).labels) == expected["digest"]
+    assert len([path for path in (store / "probabilities/c").rglob("*") if path.is_file()]) == 2

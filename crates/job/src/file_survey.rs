@@ -52,11 +52,13 @@ impl FileSurvey {
     /// Adds every file of a model. Given the blobs of its mosaics' `manifests`, it goes by those too, as a reader does:
     /// their lists of names are only the client's word.
     pub fn add_model(&mut self, source: &Source, manifests: Option<Arc<dyn Blobs>>) -> Result<(), InputError> {
-        let Some(model) = source.shared() else { return Ok(()) };
-        let (inputs, mut visit) = (model.about().inputs, |name: &Path| self.add(name));
-        model.files().iter().try_for_each(|name| visit(name))?;
+        if let Source::Uploaded(_) = source {
+            return Ok(());
+        }
+        let (inputs, mut visit) = (source.about().inputs, |name: &Path| self.add(name));
+        source.shared().iter().flat_map(|model| model.files()).try_for_each(|name| visit(&name))?;
         inputs.for_each_name(&mut visit)?;
-        let Some(blobs) = manifests else { return Ok(()) };
+        let Some(blobs) = manifests.filter(|_| source.shared().is_some()) else { return Ok(()) };
         source.fetch_manifests_from(&blobs);
         inputs.manifests().iter().try_for_each(|manifest| manifest.for_each_mosaic_file(&mut visit))
     }

@@ -3,18 +3,31 @@
 //! Whatever the service tells of a job begins with that job's status, or with [`Service::check_visible`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use seamline_job::Author;
+use seamline_io::PerProcess;
+use seamline_job::{Author, Authors};
 use seamline_protocol::{JobId, JobStatus, Node, Sharing, SharingChange};
+use tokio::sync::OnceCell;
 
 use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
+use crate::quarantine::Subject;
 use crate::service::Service;
 use crate::storage::Reservation;
 use crate::submission::Reader;
-use crate::trust::check_user_name;
+use crate::trust::{User, check_user_name};
 
 /// Every list of jobs carries the names.
 const SHARED_WITH_MAX: usize = 64;
+
+/// For so long after its last use a node remembers whose results a job's files are.
+const SURVEY_KEPT: Duration = Duration::from_secs(30);
+
+fn not_shared(output: &str, author: &Author) -> String {
+    let owner = author.user.as_deref().unwrap_or_default();
+    format!("{output} is the result of a job of {owner}'s that is not shared with you")
+}
 
 impl Service {
     /// A share counts only if the leader has confirmed it, since a node may have missed its withdrawal.
@@ -63,20 +76,65 @@ impl Service {
     /// A map that the cluster has published for a user is as private as the job that made it.
     pub async fn check_sees_results(&self, results: &[(String, Author)]) -> Result<(), Error> {
         for (output, author) in results {
-            self.check_sees_result(output, author).await?;
+            if !self.sees_result(author).await? {
+                return Err(Error::Unreadable(not_shared(output, author)));
+            }
         }
         Ok(())
     }
 
-    async fn check_sees_result(&self, output: &str, author: &Author) -> Result<(), Error> {
-        let Some(owner) = author.user.as_ref().filter(|owner| **owner != self.user.name) else { return Ok(()) };
-        if let Some(job) = author.job.as_ref().and_then(|job| job.parse().ok()) {
-            match self.check_visible(job).await {
-                Err(Error::Forbidden(_) | Error::NotFound(_)) => {}
-                verdict => return verdict,
+    /// Refuses to have a job's model opened again, once one of its files is a result that neither the job's owner nor the
+    /// user may see any longer. To share a job is to pass on what its owner may read.
+    pub async fn check_may_open_model(&self, job: JobId) -> Result<(), Error> {
+        let Some(registry) = self.registry.as_ref().filter(|_| !self.sees_all_jobs) else { return Ok(()) };
+        self.check_visible(job).await?;
+        let owner = self.driver.look(move |node| node.owner(job).cloned()).await.flatten();
+        let owner = owner.ok_or_else(|| Error::Unavailable("this node has not heard of that job".into()))?;
+        let as_owner = Service { user: User { name: owner.clone(), ..self.user.clone() }, ..self.clone() };
+        for (output, author) in as_owner.results_read_by(job).await?.iter() {
+            let is_unrestricted = |user: &User| user.name == owner && !user.revoked && user.role.sees_all_jobs();
+            if !as_owner.sees_result(author).await?
+                && !self.sees_result(author).await?
+                && !registry.list().await?.iter().any(is_unrestricted)
+            {
+                return Err(Error::Forbidden(not_shared(output, author)));
             }
         }
-        Err(Error::Unreadable(format!("{output} is the result of a job of {owner}'s that is not shared with you")))
+        Ok(())
+    }
+
+    /// The published outputs among a job's files. The job has pinned those, so the answer is kept while it is in use.
+    async fn results_read_by(&self, job: JobId) -> Result<Authors, Error> {
+        type Survey = Arc<OnceCell<Authors>>;
+        static SURVEYS: PerProcess<BTreeMap<JobId, (Instant, Survey)>> = PerProcess::new(BTreeMap::new);
+        let survey = {
+            let mut surveys = SURVEYS.lock().unwrap();
+            surveys.retain(|_, (used_at, _)| used_at.elapsed() < SURVEY_KEPT);
+            let (used_at, survey) = surveys.entry(job).or_insert_with(|| (Instant::now(), Survey::default()));
+            *used_at = Instant::now();
+            survey.clone()
+        };
+        let look = async || {
+            let (spec, reader) = (self.best_as_saved(job).await?.spec, self.reader().await?);
+            let subject = Subject::new(spec, Arc::new(self.driver.clone()));
+            match subject.attend(move |subject| Ok(subject.survey_files(reader, true)?)).await {
+                // Another node may be able to read them.
+                Err(Error::Unreadable(why)) => Err(Error::Unavailable(why)),
+                found => found,
+            }
+        };
+        survey.get_or_try_init(look).await.cloned()
+    }
+
+    async fn sees_result(&self, author: &Author) -> Result<bool, Error> {
+        if author.user.as_ref().is_none_or(|owner| *owner == self.user.name) {
+            return Ok(true);
+        }
+        let Some(job) = author.job.as_ref().and_then(|job| job.parse().ok()) else { return Ok(false) };
+        match self.check_visible(job).await {
+            Err(Error::Forbidden(_) | Error::NotFound(_)) => Ok(false),
+            verdict => verdict.map(|()| true),
+        }
     }
 
     /// Changes whom a job is shared with.

@@ -151,6 +151,7 @@ pub(super) async fn guide(
     if Spec::decode(&spec)?.source.backdrop_on(date).is_none() {
         return Err(Error::NotFound(format!("job {job} has no guide that the nodes read")));
     }
+    service.check_may_open_model(job).await?;
     let subject = Subject::new(spec, Arc::new(service.driver.clone()));
     let turn = decoder.clone();
     let paint = move |subject: &Arc<Subject>| {

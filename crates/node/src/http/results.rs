@@ -129,6 +129,9 @@ pub(super) async fn piece(
         }
         piece.store_if_possible = false;
     }
+    if piece.is_confidence() {
+        service.check_may_open_model(job).await?;
+    }
     let (words, turn) = service.paint(job, round, piece).await?;
     let frames = words.map(|word| Ok::<_, Infallible>(word.to_frame()));
     Ok((Extension(Paid::with(turn)), Body::from_stream(frames)))
@@ -141,6 +144,7 @@ pub(super) async fn measure(
     Job(job): Job,
     JsonBody(request): JsonBody<seamline_job::MeasureRequest>,
 ) -> Result<impl IntoResponse, Error> {
+    service.check_may_open_model(job).await?;
     let (values, turn) = service.measure(job, request).await?;
     Ok((Extension(Paid::with(turn)), Json(values)))
 }

@@ -32,6 +32,15 @@ impl Publication {
         matches!(self, Publication::Abandoned(_) | Publication::Published(_))
     }
 
+    /// Whether both have ended, and in the same way: published, cancelled or failed.
+    pub(crate) fn ends_like(&self, other: &Publication) -> bool {
+        match (self, other) {
+            (Publication::Published(_), Publication::Published(_)) => true,
+            (Publication::Abandoned(why), Publication::Abandoned(other_why)) => why.is_some() == other_why.is_some(),
+            _ => false,
+        }
+    }
+
     /// The same, with a reason that is [short](shortened).
     pub(crate) fn shortened(&self) -> Publication {
         match self {

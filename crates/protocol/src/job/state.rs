@@ -96,6 +96,9 @@ pub struct State {
     /// The job has paused for its input, and is known to have got past that once it has saved so many rounds.
     pub paused_until: Round,
     pub publication: Publication,
+    /// Whether the output's log has ended the publication. One that had not begun here is abandoned without that.
+    #[serde(default)]
+    pub is_withdrawn: bool,
     pub sharing: Sharing,
     /// The [cluster's clock](crate::control::leadership::Leadership::clock) when the job and its publication had ended.
     pub ended_at: Option<Duration>,
@@ -109,4 +112,27 @@ pub struct State {
     /// The time from its submission until it and its publication had ended. A recovery keeps it, unlike `ended_at`.
     #[serde(default)]
     pub lasted: Option<Duration>,
+}
+
+impl State {
+    /// Takes a publisher's word on how far the publication has come.
+    pub fn record_publication(&mut self, next: &Publication) {
+        self.publication.move_on(next);
+        self.is_withdrawn |= matches!(next, Publication::Abandoned(_));
+    }
+
+    /// Takes in how far the publication has come in another history of the cluster. Only the output's log may end one that
+    /// has begun in either, since its outputs may be committed. So an end that the log knows nothing of is only a request.
+    pub fn merge_publication(&mut self, other: &State) {
+        let has_begun = |state: &State| state.publication != Publication::Pending(0) && !state.publication.has_ended();
+        let has_either_begun = has_begun(self) || has_begun(other);
+        self.publication.merge(&other.publication);
+        self.is_withdrawn |= other.is_withdrawn;
+        if let Publication::Abandoned(why) = &self.publication
+            && has_either_begun
+            && !self.is_withdrawn
+        {
+            self.publication = Publication::Abandoning(why.clone());
+        }
+    }
 }

@@ -11,17 +11,19 @@
 //! | Any other | A cancel or a forgetting is repeated. Its rounds and its end stay as they are |
 //!
 //! In the last case the offer may have a result that the cluster would never have: it has ended otherwise, or it is
-//! further than a job that was stopped here. That is copied too, as a separate job, its *twin*.
+//! further than a job that was stopped here. That is copied too, as a separate job, its *twin*. The end of a job's
+//! publication is part of its end. A twin has no output, and so shows that end as its own outcome.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::Round;
+use seamline_model::{InputError, Round};
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{Job, Jobs};
 use crate::api::{
-    ImportReply, ImportRequest, JobId, Receipt, Refusal, Sharing, SharingChange, Source, Submission, Version,
+    ImportReply, ImportRequest, JobId, Publication, Receipt, Refusal, Sharing, SharingChange, Source, Submission,
+    Version,
 };
 use crate::codec::tagged::decode;
 use crate::job::ledger::{Delta, Header, Ledger, Origin, Part};
@@ -185,7 +187,7 @@ impl Import {
         job.draft.update(|state| {
             // Its end is the job's end.
             if !state.publication.has_ended() {
-                state.publication.merge(&self.offer.state.publication);
+                state.merge_publication(&self.offer.state);
             }
             state.sharing = self.sharing_beside(cx, &state.sharing);
         });
@@ -246,7 +248,11 @@ impl Import {
             return false;
         }
         if state.outcome.has_ended() {
-            return !ledger.has_ended() || (ledger.len(), ledger.last_round().map(|it| it.digest)) != (rounds, digest);
+            let has_same_rounds = (ledger.len(), ledger.last_round().map(|it| it.digest)) == (rounds, digest);
+            let is_published_otherwise = state.outcome == Outcome::Done
+                && state.publication.has_ended()
+                && !state.publication.ends_like(&ledger.state().publication);
+            return !ledger.has_ended() || !has_same_rounds || is_published_otherwise;
         }
         let has_as_many = |(_, job): (JobId, &Job)| {
             job.draft.twin_of() == Some(ledger.job) && job.draft.has_ended() && job.draft.len() >= rounds
@@ -283,7 +289,8 @@ impl Import {
         let last = self.state_for(cx, id);
         job.draft.update(|state| {
             let known = std::mem::replace(state, last);
-            state.publication.merge(&known.publication);
+            state.merge_publication(&known);
+            state.moved_to = state.moved_to.or(known.moved_to);
             state.sharing = sharing;
             if let Some(error) = known.unrepeatable.filter(|_| known.is_stranded && !state.outcome.has_ended()) {
                 (state.outcome, state.is_stranded) = (Outcome::Failed(error), true);
@@ -311,9 +318,15 @@ impl Import {
 
     fn state_for(&self, cx: &Context, id: JobId) -> State {
         let JobOffer { rounds, state, .. } = &self.offer;
+        let is_twin = id != self.offer.delta.job;
         let outcome = match &state.outcome {
+            Outcome::Done if is_twin => match state.publication.clone() {
+                Publication::Abandoned(None) => Outcome::Cancelled,
+                Publication::Abandoned(Some(why)) => Outcome::Failed(InputError::Invalid(why)),
+                _ => Outcome::Done,
+            },
             ended if ended.has_ended() => ended.clone(),
-            _ if id != self.offer.delta.job => Outcome::Cancelled,
+            _ if is_twin => Outcome::Cancelled,
             _ if self.is_recovering => Outcome::Importing(Some(self.source)),
             _ => Outcome::Running,
         };
@@ -328,7 +341,7 @@ impl Import {
 
 #[cfg(test)]
 mod tests {
-    use seamline_model::{Decision, InputError};
+    use seamline_model::Decision;
 
     use super::*;
     use crate::api::{Config, Mode, Outline, Profile};
@@ -388,6 +401,39 @@ mod tests {
         take_whole(&mut cx, &mut jobs, Source { is_mirror: true, ..Source::default() }, &further);
         assert_eq!(jobs.ids(|_| true), [JOB]);
         assert_eq!((jobs[JOB].draft.len(), &jobs[JOB].draft.state().outcome), (6, &stale.state().outcome));
+    }
+
+    /// The publication of the job and the outcomes of its twins, once two sides that have solved it have met.
+    fn meet(ours: &[Publication], theirs: &[Publication]) -> (Publication, Vec<Outcome>) {
+        let (mut cx, mut jobs) = (context(), Jobs::default());
+        for steps in [ours, theirs, theirs] {
+            let mut side = ledger(&cx, 3, true);
+            steps.iter().for_each(|step| side.update(|state| state.record_publication(step)));
+            take_whole(&mut cx, &mut jobs, Source::default(), &side);
+        }
+        let twins = jobs.iter().filter(|(id, _)| *id != JOB).map(|(_, twin)| twin.draft.state().outcome.clone());
+        (jobs[JOB].draft.state().publication.clone(), twins.collect())
+    }
+
+    #[test]
+    fn only_the_log_ends_a_publication_that_has_begun_and_another_end_gets_a_twin() {
+        use Publication::*;
+        let (why, files) = (|| Some("why".to_owned()), || Published("map.tif".into()));
+        let (begun, published) = ([Pending(1)], [Pending(1), files()]);
+        let (cancelled, failed) = ([Abandoning(None)], [Abandoning(why())]);
+        let withdrawn = [Pending(1), Abandoning(None), Abandoned(None)];
+        let failure = || Outcome::Failed(InputError::Invalid("why".into()));
+
+        assert_eq!(meet(&begun, &cancelled), (Abandoning(None), vec![Outcome::Cancelled]));
+        assert_eq!(meet(&begun, &failed), (Abandoning(why()), vec![failure()]));
+        assert_eq!(meet(&begun, &withdrawn), (Abandoned(None), vec![]));
+        assert_eq!(meet(&[], &cancelled), (Abandoned(None), vec![]));
+        assert_eq!(meet(&[], &withdrawn[..2]), (Abandoning(None), vec![]));
+        assert_eq!(meet(&begun, &published), (files(), vec![]));
+        assert_eq!(meet(&published, &begun), (files(), vec![]));
+        assert_eq!(meet(&published, &cancelled), (files(), vec![Outcome::Cancelled]));
+        assert_eq!(meet(&cancelled, &published), (Abandoned(None), vec![Outcome::Done]));
+        assert_eq!(meet(&failed, &cancelled), (Abandoned(why()), vec![Outcome::Cancelled]));
     }
 
     fn context() -> Context {

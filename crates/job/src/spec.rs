@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seamline_io::memory::{self, Admitted};
 use seamline_io::{ContentGuard, Contents};
-use seamline_model::{InputError, Program, Wrapped};
+use seamline_model::{InputError, Order, Program, Wrapped};
 use seamline_raster::{Inputs, Manifest};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ type Opening = ((Opened, u64), Admitted);
 
 /// It precedes a spec that is [unpinned](Spec::unpinned).
 const UNPINNED: &[u8] = b"unpinned ";
+
+/// Only a spec with this text, which describes a raster's layout in a store, can have tiles in an order of their own.
+const STORED_IN_ROWS: &[u8] = br#""row":{"width":"#;
 
 /// A model and a task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -201,6 +204,28 @@ impl Spec {
         Ok(Spec { engine, source, task, contents: Contents::default() })
     }
 
+    /// The order in which a job from before disk format 8 has stored its `tiles`. Its plan may have lost that.
+    pub fn stored_order(spec: &[u8], tiles: u32, blobs: &dyn Blobs) -> Result<Order, InputError> {
+        let whole = Overflow::of(spec).map(|overflow| overflow.fetch(blobs)).transpose()?;
+        let text = whole.as_ref().map_or(spec, |(text, _room)| text);
+        if !text.windows(STORED_IN_ROWS.len()).any(|window| window == STORED_IN_ROWS) {
+            return Ok(Order::ByNumber);
+        }
+        let spec: Spec = serde_json::from_slice(text).map_err(|error| {
+            InputError::Invalid(format!(
+                "Seamline 0.5.0 has dropped the order of this job's tiles from its record, and its description no \
+                 longer tells it ({error}); run the job again"
+            ))
+        })?;
+        Ok(spec.order(&spec.source.about(), tiles))
+    }
+
+    fn order(&self, about: &About, tiles: u32) -> Order {
+        // The members of an update may be no whole grid.
+        let tiling = self.task.tiling(about).filter(|tiling| tiling.tiles() == tiles);
+        self.source.shared().zip(tiling).map(|(model, tiling)| model.order(tiling)).unwrap_or_default()
+    }
+
     /// The names of the blobs that the cluster must keep for it.
     pub fn blobs(&self) -> Vec<String> {
         let mut names = self.source.blobs();
@@ -322,9 +347,7 @@ impl Spec {
         if let Some(update) = update {
             program = Box::new(Members { program, members: update.members().clone() });
         }
-        // The members of an update may be no whole grid.
-        let tiling = self.task.tiling(&about).filter(|tiling| tiling.tiles() == program.tiles());
-        let order = self.source.shared().zip(tiling).map(|(model, tiling)| model.order(tiling)).unwrap_or_default();
+        let order = self.order(&about, program.tiles());
         let is_read_as_float32 = about.is_read_as_float32;
         let program = Wrapped(Sourced {
             program,

@@ -13,6 +13,8 @@ const PANEL_PIXELS: u64 = 1 << 16;
 
 impl Model {
     /// Rows of tiles only pay in files that span a good part of them. Narrower files are compact areas anyway.
+    ///
+    /// [`Spec::stored_order`](crate::Spec::stored_order) needs this rule as release 0.6.0 had it, so a new one must keep a copy.
     pub(crate) fn order(&self, tiling: Tiling) -> Order {
         let (rasters, width) = (self.rasters(), tiling.shape().width);
         let bytes = |of: &dyn Fn(&Raster) -> bool| {

@@ -29,6 +29,7 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
         is_long: false,
         store: None,
         allowance: None,
+        numbers_outputs: false,
     };
     let job = Job { program, decisions: Lockstep::run(program).expect("a model").decisions().to_vec() };
     let layouts: Vec<Layout> = (0..plan.shards).map(|shard| Layout::new(program, plan, shard)).collect();

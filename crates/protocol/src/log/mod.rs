@@ -7,7 +7,7 @@
 //! | [`packer`], [`reader`] | The same in an object store, which any node writes and reads |
 //! | [`drafts`], [`outputs`] | Work that is saved there before it is sealed, and outputs that need not be read back |
 //! | [`blobs`], [`uploads`] | Uploads on the core nodes, and their copies in the store |
-//! | [`migration`] | Copying results into a store that has been added |
+//! | [`migration`], [`mover`] | Copying results and logs into a store that has been added |
 //! | [`restore`], [`audit`] | Taking copies back after a recovery, and looking at them from outside |
 
 pub mod audit;
@@ -15,6 +15,7 @@ pub mod blobs;
 pub mod drafts;
 pub mod loader;
 pub mod migration;
+pub mod mover;
 pub mod outbox;
 mod outputs;
 pub mod packer;

@@ -62,7 +62,7 @@ impl Node {
     }
 
     pub(super) fn take_store_outcomes(&mut self) {
-        let Node { cx, world, outbox, loader, drafts, reader, blobs, uploads, migrator, leader, .. } = self;
+        let Node { cx, world, outbox, loader, drafts, reader, blobs, uploads, migrator, log_mover, leader, .. } = self;
         while let Some((op, outcome)) = cx.store.outcomes.pop_front() {
             outbox.store_done(cx, op, &outcome);
             loader.store_done(cx, world, op, &outcome);
@@ -70,6 +70,7 @@ impl Node {
             blobs.store_done(cx, op, &outcome);
             uploads.store_done(cx, world, op, &outcome);
             migrator.store_done(cx, world, op, outcome.is_ok());
+            log_mover.store_done(cx, op, outcome.is_ok());
             reader.store_done(cx, world, op, &outcome);
             leader.iter_mut().for_each(|leader| leader.store_done(cx, op, &outcome));
         }

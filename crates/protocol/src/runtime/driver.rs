@@ -29,6 +29,8 @@ pub enum Input {
     Request(u64, Request),
     /// The answer to [`Output::Open`].
     Opened(JobId, Result<Arc<dyn Program>, InputError>),
+    /// The order of a job's tiles, as the driver has found it in a [spec](crate::Node::spec_with_the_order).
+    Order(JobId, seamline_model::Order),
     /// What [`Task::run`] returned.
     Finished(Finished),
     /// The outcome of the [`Output::Disk`] with this number. An error is a message for people.

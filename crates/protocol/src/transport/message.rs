@@ -98,6 +98,8 @@ pub enum Message {
     CopyResults(RunId, Vec<(Address, ShardSet)>),
     /// The leader to a node: copy these results of yours into the store.
     StoreResults(RunId, ShardSet),
+    /// The same for the logs of a job that has not ended.
+    StoreLogs(LogMove, ShardSet),
     /// The leader to a node: read your logs or results of these shards, since other copies are to go.
     CheckCopies(RunId, ShardSet),
     /// The answer for one that has just been read, and is intact.
@@ -285,6 +287,17 @@ pub struct LoanRequest {
 pub enum Role {
     Runner,
     Replica,
+    /// It copies its own log into a store that has been added.
+    Mover,
+}
+
+/// The logs of a run on the disks become those of a new run in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogMove {
+    pub from: RunId,
+    pub to: RunId,
+    /// The saved rounds.
+    pub rounds: Round,
 }
 
 /// Why a replica has no outputs to give.
@@ -521,9 +534,8 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
-            Locate(..) | Located(..) | CopyResults(..) | StoreResults(..) | CheckCopies(..) | SoundCopy(_) => {
-                Lane::Control
-            }
+            Locate(..) | Located(..) | CopyResults(..) | StoreResults(..) | StoreLogs(..) | CheckCopies(..)
+            | SoundCopy(_) => Lane::Control,
             RecordsNeed(_) => Lane::Control,
             _ => Lane::Bulk,
         }

@@ -79,7 +79,7 @@ impl Job {
         decisions: &mut Decisions,
     ) {
         let Some(header) = self.draft.header.clone() else { return };
-        while !self.draft.has_ended() && self.draft.failure().is_none() {
+        while !self.draft.has_ended() && self.draft.failure().is_none() && !self.awaits_store(cx) {
             let is_durable = |body: &Arc<DecisionBody>| is_on_disks(cx, nodes, body);
             if self.decided.front().is_some_and(|first| first.body.as_ref().is_none_or(is_durable))
                 && let Some(Decided { decision, digest, .. }) = self.decided.pop_front()

@@ -168,6 +168,11 @@ impl Job {
         self.committed.header.as_ref().filter(|_| !self.committed.is_importing()).map(|header| header.plan)
     }
 
+    /// Whether it is unfinished and on the disks, though the cluster has a store now. It saves no round until it has moved.
+    pub fn awaits_store(&self, cx: &Context) -> bool {
+        cx.config.store.is_some() && !self.draft.has_ended() && self.plan().is_some_and(|plan| plan.store.is_none())
+    }
+
     pub fn claim(&self) -> Option<&Claim> {
         self.draft.header.as_ref().map(|header| &header.submission.claim)
     }

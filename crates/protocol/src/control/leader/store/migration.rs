@@ -1,6 +1,6 @@
 //! Moving the jobs from before a cluster had its store into that store.
 //!
-//! Such a job ends and is archived on the core nodes' disks. The holders of its results then [copy](crate::log::migration)
+//! One that has ended is archived on the core nodes' disks. The holders of its results then [copy](crate::log::migration)
 //! them. Once a listing shows them all, the job's [state](crate::job::state::State::moved_to) says so, and the holders
 //! drop theirs. Only the listing counts, so a new leader needs to know nothing of how far the last one came.
 

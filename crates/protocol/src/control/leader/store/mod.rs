@@ -5,7 +5,7 @@
 //! | [`index`] | Writes down where each entry is, which makes it durable |
 //! | [`folding`] | Has other nodes fold long logs, and make the results of ended jobs |
 //! | [`collector`] | Deletes what nobody can need |
-//! | [`migration`] | Brings in the jobs from before the cluster had a store |
+//! | [`migration`], [`moves`] | Bring in the results and the logs of jobs from before the cluster had a store |
 //!
 //! To the rest of the leader, the store is one more holder of [copies](super::jobs::Copies), whose word is enough.
 
@@ -13,6 +13,7 @@ mod collector;
 mod folding;
 mod index;
 mod migration;
+mod moves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use collector::Collector;
 use folding::Folding;
 use index::Index;
 use migration::Migration;
+use moves::Moves;
 
 use super::commit::Committer;
 use super::jobs::{Jobs, Rewind, STORE};
@@ -48,6 +50,7 @@ pub struct StoredJobs {
     stirred: BTreeSet<JobId>,
     collector: Collector,
     migration: Migration,
+    moves: Moves,
 }
 
 impl StoredJobs {
@@ -89,6 +92,8 @@ impl StoredJobs {
                 }
                 index.add(line);
             }
+        } else {
+            self.moves.note_stored(run, lines);
         }
     }
 
@@ -163,6 +168,7 @@ impl StoredJobs {
             self.stirred.insert(id);
         }
         self.collector.store_done(cx, jobs, op, outcome);
+        self.moves.store_done(cx, op, outcome);
         self.migration.store_done(cx, nodes, jobs, op, outcome);
     }
 
@@ -185,7 +191,14 @@ impl StoredJobs {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, jobs: &Jobs, committer: &Committer, oldest_backup: Option<BackupName>) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Nodes,
+        jobs: &mut Jobs,
+        committer: &Committer,
+        oldest_backup: Option<BackupName>,
+    ) {
         for (&id, stored) in &mut self.jobs {
             if stored.folding.review(cx, &jobs[id], &stored.index) {
                 self.stirred.insert(id);
@@ -194,6 +207,7 @@ impl StoredJobs {
         if cx.store.id.is_some() {
             self.collector.tick(cx, committer, oldest_backup);
             self.migration.tick(cx, jobs);
+            self.moves.tick(cx, nodes, jobs);
         }
     }
 }

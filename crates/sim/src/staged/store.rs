@@ -57,17 +57,18 @@ fn a_job_in_the_store_goes_on_without_one_of_three_core_nodes() -> Result<(), Vi
 /// The referee holds every round that is shown from then on to be in the store.
 #[test]
 fn a_running_job_moves_into_a_store_that_is_added_whenever_the_leader_dies() -> Result<(), Violation> {
-    for millis in (0..8).map(|step| step * 700) {
+    for seconds in 0..6 {
         let mut world = fleet(false);
         world.run_until(|world| world.known[0].round >= 20)?;
+        world.cluster.bucket.latency = 500 * MILLI;
         for host in 0..world.cluster.hosts.len() {
             world.cluster.hosts[host].config.store = Some("s3://store".into());
             world.kill(host, SECOND)?;
         }
         let has_begun = |world: &World| world.cluster.bucket.objects.keys().any(|name| name.starts_with("logs/"));
         world.run_until(has_begun)?;
-        let (began, round) = (world.cluster.now(), world.known[0].round);
-        world.run_until(|world| world.cluster.now() >= began + millis * MILLI)?;
+        let round = world.known[0].round;
+        world.run_for(seconds)?;
         world.kill(world.leader(), SECOND)?;
         world.run_until(|world| world.known[0].round > round + 2)?;
         world.scenario.config.store = Some("s3://store".into());

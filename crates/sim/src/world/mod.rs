@@ -379,9 +379,10 @@ impl World {
             return Ok(());
         };
         let job = self.scenario.jobs[number].id();
-        if self.scenario.config.store.is_some() {
-            let saved = self.cluster.bucket.saved(job, *round);
-            let lacking = (0..*shards).find(|shard| !saved.contains(shard));
+        let saved = self.cluster.bucket.saved(job, *round);
+        let lacking = (0..*shards).find(|shard| !saved.contains(shard));
+        // A store that has been added takes the disks' place once it has every shard.
+        if self.scenario.config.store.is_some() || lacking.is_none() {
             require!(
                 lacking.is_none(),
                 Durability,

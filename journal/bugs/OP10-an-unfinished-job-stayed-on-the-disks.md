@@ -14,6 +14,8 @@
 | Move the logs under the same run | Every runner, outbox and replica holds the plan, and each would have had to notice the change by itself, at its own time |
 | Only name such jobs in `jobs` | A warning is no fix for a loss |
 
+The first version of this crashed the leader in two of about twenty runs. A look at the job's replicas had become due just before its move, and took the store's copy for a node's. That look now checks where the job is.
+
 **Tests.** `tests/cluster/test_added_stores.py` has a running job, and a job of 0.5.0 that no node can run. In the simulator, `a_running_job_moves_into_a_store_that_is_added_whenever_the_leader_dies`.
 
 **Cost.** The job stands still while its logs are copied, one portion of 2 MiB at a time on each holder. A learning job's decisions belong to the old run, so it computes its rounds again after the move. If a job is cancelled during its move, the copied part stays in the store until the job is forgotten.

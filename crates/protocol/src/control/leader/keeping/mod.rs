@@ -129,7 +129,8 @@ impl Repairer {
         self.kept.remove(&id);
         let ledger = &jobs.get(id).filter(|job| !job.is_over())?.committed;
         let (run, has_ended) = (ledger.run(), ledger.has_ended());
-        let plan = jobs[id].plan().filter(|_| !nodes.view().slots(run).is_empty())?;
+        // It may have moved into the store since this look became due.
+        let plan = jobs[id].plan().filter(|plan| plan.store.is_none() && !nodes.view().slots(run).is_empty())?;
         let mut disks = Disks::new(cx, nodes, id, &plan, has_ended);
         for (address, &bytes) in self.kept.values().flat_map(|kept| &kept.promised) {
             nodes.places.get(address).inspect(|&&place| disks.promise(place, bytes));

@@ -5,6 +5,7 @@
 //! | `logs/RUN/packs/ROUND-NONCE` | A *pack*: the entries that one node has made since its last, of any shards | Runners |
 //! | `logs/RUN/packs/base-SHARD-ROUND` | A log that has been folded | Any node |
 //! | `logs/RUN/drafts/SHARD` | A [draft](crate::log::drafts) | Runners |
+//! | `logs/RUN/decisions/ROUND` | A [large decision](crate::runtime::stored_decisions) | The leader |
 //! | `logs/RUN/index/NUMBER` | A *page* of the index, which says where each entry is | The leader |
 //! | `results/JOB/END/SHARD` | A [result](crate::job::result) | Any node |
 //! | `uploads/JOB/HASH` | A [piece of its input](crate::log::uploads) | Core nodes |
@@ -133,6 +134,10 @@ pub fn drafts_folder(RunId { job, attempt }: RunId) -> String {
 
 pub fn draft_path(of: ShardId) -> String {
     format!("{}/{}", drafts_folder(of.run), of.shard)
+}
+
+pub fn decisions_folder(RunId { job, attempt }: RunId) -> String {
+    format!("{LOGS}/{job}-{attempt}/decisions")
 }
 
 pub fn index_folder(RunId { job, attempt }: RunId) -> String {

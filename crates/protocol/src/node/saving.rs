@@ -72,6 +72,9 @@ impl Node {
             migrator.store_done(cx, world, op, outcome.is_ok());
             log_mover.store_done(cx, op, outcome.is_ok());
             reader.store_done(cx, world, op, &outcome);
+            if let Some((job, leader)) = world.decisions.store_done(&world.mirror, op, &outcome).zip(leader.as_mut()) {
+                leader.opened(job);
+            }
             leader.iter_mut().for_each(|leader| leader.store_done(cx, op, &outcome));
         }
     }

@@ -4,6 +4,8 @@
 //! once as many machines have done so as it takes to save a shard's round. A node keeps those of the last rounds, as
 //! many as a replay or the controller can need, and asks for any that it lacks.
 //!
+//! With a store, the leader also [keeps them there](super::stored_decisions) before it commits their rounds.
+//!
 //! They are a pure function of the job, so any copy will do. If no copy is left, the job is rewound and decided again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +14,7 @@ use std::sync::Arc;
 
 use seamline_model::Round;
 
-use crate::api::Address;
+use crate::api::{Address, JobId};
 use crate::codec::mix;
 use crate::codec::tagged::{decode, encode};
 use crate::job::ledger::DecisionBody;
@@ -22,6 +24,8 @@ use crate::job::view::{Place, View};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::mirror::Mirror;
 use crate::runtime::storage::{Key, Storage};
+use crate::runtime::store::StoreOutcome;
+use crate::runtime::stored_decisions::{News, StoredDecisions};
 use crate::transport::message::Message;
 
 #[derive(Default)]
@@ -35,6 +39,7 @@ pub struct Decisions {
     retries: BTreeMap<RunId, Retry>,
     /// Whether the leader has to be told of one that is newly on disk.
     pub changed: bool,
+    pub in_store: StoredDecisions,
 }
 
 fn key(body: &DecisionBody) -> Key {
@@ -128,10 +133,23 @@ impl Decisions {
         }
     }
 
+    /// Takes the outcome of an operation on the store, if it was one of ours, and names the job that may go on now.
+    pub fn store_done(&mut self, mirror: &Mirror, op: u64, outcome: &StoreOutcome) -> Option<JobId> {
+        let is_true = |body: &DecisionBody| {
+            let saved = mirror.ledgers.get(&body.run.job).and_then(|ledger| ledger.round(body.round));
+            saved.is_none_or(|saved| saved.digest == body.digest)
+        };
+        match self.in_store.store_done(op, outcome, is_true)? {
+            News::Stored(run) => Some(run.job),
+            News::Found(body) => self.insert(body.clone()).then_some(body.run.job),
+        }
+    }
+
     /// Drops the bodies that are of no more use.
     pub fn prune(&mut self, view: &View, mirror: &Mirror) {
         let useless = self.bodies.extract_if(.., |_, body| !is_worth_keeping(view, mirror, body));
         self.dropped.extend(useless.map(|(_, body)| key(&body)));
+        self.in_store.prune(|run| mirror.ledger(run.job).is_some_and(|ledger| ledger.releases_logs(run)));
     }
 
     /// Brings the disk up to date.
@@ -156,6 +174,7 @@ impl Decisions {
         leader: Option<&Address>,
     ) {
         self.prune(view, mirror);
+        self.in_store.put_again(cx);
         if storage.error().is_none() {
             let lost = self.bodies.iter().filter(|(_, body)| !storage.is_known(&key(body)));
             self.unwritten.extend(lost.map(|(&name, _)| name));

@@ -19,4 +19,5 @@ mod patience;
 pub mod programs;
 pub mod storage;
 pub mod store;
+pub mod stored_decisions;
 pub mod world;

@@ -5,7 +5,8 @@
 //! made again in any other way.
 //!
 //! Where ledgers [drop](crate::job::ledger::Ledger::drops_decisions) the controller's states and directives, those go
-//! to the [nodes' disks](crate::runtime::decisions) instead, and a new round enters the draft only once they are there.
+//! to the [nodes' disks](crate::runtime::decisions) instead, and a new round enters the draft only once they are there,
+//! and in the store if the job has one.
 //!
 //! A rewound run of such a job needs every directive from round 0 on, so its rounds are decided again. That needs no
 //! agreement, since it can only give the same decisions. But a new leader starts the run over.
@@ -80,7 +81,9 @@ impl Job {
     ) {
         let Some(header) = self.draft.header.clone() else { return };
         while !self.draft.has_ended() && self.draft.failure().is_none() && !self.awaits_store(cx) {
-            let is_durable = |body: &Arc<DecisionBody>| is_on_disks(cx, nodes, body);
+            let is_durable = |body: &Arc<DecisionBody>| {
+                is_on_disks(cx, nodes, body) && decisions.in_store.has_all(body.run, body.round)
+            };
             if self.decided.front().is_some_and(|first| first.body.as_ref().is_none_or(is_durable))
                 && let Some(Decided { decision, digest, .. }) = self.decided.pop_front()
             {
@@ -143,6 +146,9 @@ impl Job {
             let directive = std::mem::take(&mut decision.directive);
             let taken = body.insert(Arc::new(DecisionBody { run, round, digest, controller_state, directive }));
             decisions.publish(cx, view, taken);
+            if plan.store.is_some() && !self.committed.is_archived() {
+                decisions.in_store.put(cx, &plan, self.frontier, taken);
+            }
         }
         Some(Decided { decision, digest, body, at: cx.now })
     }
@@ -176,7 +182,7 @@ impl Job {
     }
 
     /// Asks for the decisions that this node lacks, and says whether each of them is to be had.
-    fn fetch_decisions(&self, cx: &mut Context, nodes: &Nodes, decisions: &Decisions) -> bool {
+    fn fetch_decisions(&self, cx: &mut Context, nodes: &Nodes, decisions: &mut Decisions) -> bool {
         let run = self.committed.run();
         let mut missing = self.plan().map_or(Vec::new(), |plan| decisions.missing(run, &plan, self.frontier));
         for place in nodes.in_random_order(cx) {
@@ -184,6 +190,9 @@ impl Job {
             if !held.is_empty() {
                 cx.send(nodes.address(place), Message::WantDecisions(run, held));
             }
+        }
+        if self.plan().is_some_and(|plan| plan.store.is_some()) {
+            missing.retain(|&round| !decisions.in_store.seek(cx, run, round));
         }
         missing.is_empty()
     }

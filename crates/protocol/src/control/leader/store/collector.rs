@@ -43,8 +43,7 @@ pub struct Collector {
 fn is_garbage(jobs: &Jobs, top: &str, folder: &str) -> Option<bool> {
     if top == LOGS {
         let run = run_named(folder)?;
-        let ledger = &jobs.get(run.job)?.committed;
-        return Some(ledger.has_replaced(run) || (ledger.is_archived() && run.attempt <= ledger.state().caught_up));
+        return Some(jobs.get(run.job)?.committed.releases_logs(run));
     }
     let id: JobId = folder.parse().ok()?;
     let is_twin = |(_, job): (JobId, &Job)| job.draft.twin_of() == Some(id);

@@ -182,6 +182,11 @@ impl Nodes {
         known.addresses.push_back(node.to_owned());
     }
 
+    /// Asks this node from now on, until it fails.
+    pub fn turn_to(&self, node: &str) {
+        self.known.lock().unwrap().current = Some(node.to_owned());
+    }
+
     /// Moves to a node whose leader hears more nodes than `node`'s does, if `node` has no leader or `says_paused`.
     /// What a node on the small side of a partition says of a job is only its own view, even if it leads that side.
     pub async fn leave_if_cut_off(&self, node: &str, says_paused: bool) -> bool {

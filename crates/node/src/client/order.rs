@@ -34,6 +34,8 @@ pub struct Order<'a> {
     manifest: Vec<Bytes>,
     /// Why the nodes cannot read the model themselves, if they were asked and cannot.
     pub unreadable: Option<String>,
+    /// The model, if it is uploaded only for that reason.
+    unread: Option<Model>,
 }
 
 /// A model on its way to the nodes.
@@ -55,20 +57,24 @@ impl Client {
         };
         let unsent = (has_files && (upload || unreadable.is_some())).then(|| model.open()).transpose()?;
         let is_sent_first = unsent.as_ref().is_some_and(Opened::is_read_at_once);
-        let mut transfer = None;
+        let (mut transfer, unread) = (None, unreadable.as_ref().map(|_| model.clone()));
         if let Some(opened) = unsent {
             let about = model.about();
             let task = Task::new(request.goal, &request.config, &about)?;
             let refusal =
                 format!("{} is too large to upload; try larger tiles, or a path that every node can read", about.name);
-            let mut plan = Upload::plan(&opened, about, &task).ok_or(Error::Refused(refusal))?;
+            let Some(mut plan) = Upload::plan(&opened, about, &task) else {
+                request.output = output;
+                let order = Order { client: self, request, transfer, manifest: Vec::new(), unreadable, unread };
+                return order.in_place()?.ok_or(Error::Refused(refusal));
+            };
             plan.described_as = Some(hash_of(model));
             request.model = Input::Uploaded(plan.clone().into());
             let names = vec![Vec::new(); plan.pieces() as usize].into();
             transfer = Some(Transfer { source: Arc::new((plan, opened)), names });
         }
         let manifest = if transfer.is_none() { model.manifest_blobs() } else { Vec::new() };
-        let mut order = Order { client: self, request, transfer, manifest, unreadable };
+        let mut order = Order { client: self, request, transfer, manifest, unreadable, unread };
         order.send_manifest()?;
         if is_sent_first {
             order.send(Ok(()), |_| ())?;
@@ -166,7 +172,19 @@ impl Transfer {
     }
 }
 
-impl Order<'_> {
+impl<'a> Order<'a> {
+    /// The same job without an upload, if some node can read its model after all. Those that cannot get none of its work.
+    fn in_place(&self) -> Result<Option<Order<'a>>, Error> {
+        let (Some(model), Place::Cluster(remote)) = (&self.unread, &self.client.place) else { return Ok(None) };
+        let request = JobRequest { model: Input::Described(model.clone().into()), ..self.request.clone() };
+        if !self.client.wait(remote.turn_to_a_reader(&JobRequest { output: None, ..request.clone() }))? {
+            return Ok(None);
+        }
+        let manifest = [self.manifest.clone(), model.manifest_blobs()].concat();
+        let order = Order { client: self.client, request, transfer: None, manifest, unreadable: None, unread: None };
+        order.send_manifest().map(|()| Some(order))
+    }
+
     /// Sends the blobs that an update's settings name.
     pub fn with_blobs(mut self, blobs: Vec<Bytes>) -> Result<Self, Error> {
         let sent = std::mem::replace(&mut self.manifest, blobs);
@@ -177,7 +195,9 @@ impl Order<'_> {
 
     /// Says what the job would need.
     pub fn estimate(&self) -> Result<EstimateView, Error> {
-        self.client.estimate(&self.request).map_err(|error| self.blame_output(error))
+        let estimate = self.client.estimate(&self.request).map_err(|error| self.blame_output(error))?;
+        let in_place = estimate.refusal.as_ref().map(|_| self.in_place()).transpose()?.flatten();
+        in_place.map_or(Ok(estimate), |order| order.estimate())
     }
 
     /// An output is checked by itself only before an upload. Otherwise the request has that done, and its error does not
@@ -216,7 +236,10 @@ impl Order<'_> {
     /// Uploads and submits. `progress` is told which part of the model is safe, from 0 to 1.
     pub fn submit(mut self, mut progress: impl FnMut(f32)) -> Result<JobId, Error> {
         if self.transfer.as_ref().is_some_and(|transfer| !transfer.unsent().is_empty()) {
-            self.send(self.check_room_for_new_job(), &mut progress)?;
+            match self.send(self.check_room_for_new_job(), &mut progress) {
+                Err(refusal @ Error::Refused(_)) => self = self.in_place()?.ok_or(refusal)?,
+                sent => sent?,
+            }
         }
         for _ in 0..RESENDS_MAX {
             match (self.client.submit(&self.request), &self.transfer) {

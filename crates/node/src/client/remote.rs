@@ -300,6 +300,19 @@ impl Remote {
         if has_paths { others.await } else { Ok(()) }
     }
 
+    /// Moves to one of a few nodes that can open a job's model, and says whether any can.
+    pub async fn turn_to_a_reader(&self, request: &JobRequest) -> Result<bool, Error> {
+        let body = self.body_of(request).await?;
+        let mut members = self.persist(async |node| self.nodes.members(node).await).await?;
+        members.retain(|member| member.up);
+        let checks = stream::iter(varied_sample(members, CHECKS_OF_PATHS)).map(async |member| {
+            let check = json::<Value>(self.posting(&member.address, "check", &body));
+            self.nodes.while_alive(&member.address, check).await.is_ok().then(|| member.address.clone())
+        });
+        let reader = pin!(checks.buffer_unordered(CHECKS_OF_PATHS).filter_map(std::future::ready)).next().await;
+        Ok(reader.inspect(|node| self.nodes.turn_to(node)).is_some())
+    }
+
     async fn check_on_others(&self, body: &Bytes, count: usize) -> Result<(), Error> {
         let others = async |node: &str| {
             let members = self.nodes.members(node).await?.into_iter();

@@ -1,5 +1,7 @@
 """An update keeps what it can prove unchanged, and nothing else."""
 
+import re
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -93,3 +95,39 @@ def test_a_withdrawn_file_is_gone_although_the_mosaic_begins_elsewhere():
     Path("flights/1024.tif").unlink(), fly(-1024, 1024)
     assert rasters.run(*command, "--update")["update"]["changed_tiles"] <= 10
     assert np.array_equal(np.flatnonzero((rasters.read("map.tif") == 255).all(0)), np.arange(1024, 1536))
+
+
+@pytest.fixture(scope="module")
+def other_engine(tmp_path_factory):
+    """Runs this program with another fingerprint."""
+    own, program = re.search(r"engine (\w{16})", jobs.succeed("--version"))[1], tmp_path_factory.mktemp("bin") / "other"
+    program.write_bytes(jobs.binary().read_bytes().replace(own.encode(), b"0123456789abcdef"))
+    program.chmod(0o755)
+    return lambda *words: subprocess.run([program, *map(str, words)], check=True, capture_output=True)
+
+
+def test_another_engine_reads_every_tile_once(other_engine):
+    scores = strip("scores.zarr", 1280, 64)
+    scores[:] = logits(1, 40, 1280)
+    command = "label", "scores.zarr", *ALONE, "--tile", 64, "-o", "map.tif"
+    other_engine(*command)
+    for changed_tiles in 1, 0:
+        scores[:, :, 650:660] += np.float32([1, 0, 0])[:, None, None]
+        assert rasters.run(*command, "--update", "--changed=pins")["update"]["changed_tiles"] == changed_tiles
+
+
+def test_the_first_update_of_a_result_of_another_engine_keeps_none_of_its_merging(other_engine):
+    rasters.write("scores.tif", logits(1, 40, 640), photometric="minisblack")
+    command = "label", "scores.tif", *ALONE, "--tile", 64, "--min-area", 20, "-o"
+    other_engine(*command, "other.tif", "--state", "state")
+    jobs.succeed("fetch", "--state", "state", "-o", "map.tif")
+    assert [rasters.run(*command, "map.tif", "--update")["update"]["changed_tiles"] for _ in range(2)] == [10, 0]
+
+
+def test_the_pieces_of_a_small_vrt_go_once_its_updates_have_expired():
+    rasters.write("scores.tif", logits(1, 40, 20_000), photometric="minisblack")
+    command = "label", "scores.tif", *ALONE, "--tile", 256, "-o", "map.vrt"
+    update = "--pins", rasters.write("pins.tif", np.ones((9, 9), np.uint8)), "--update"
+    for runs, options in enumerate([(), update, update, update, (), (), ()], 1):
+        rasters.run(*command, *options)
+        assert len(list(Path("map.vrt.pieces").iterdir())) == min(runs, 2)

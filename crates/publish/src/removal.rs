@@ -30,7 +30,7 @@ impl Log {
         let state = installed.clone().completed(|id, version| {
             self.inventory(installed, id, version).ok().flatten().map(|it| expired.push(it)).is_some()
         });
-        expired.iter_mut().for_each(|it| it.pieces.retain(|&(draft, _)| !state.needs(draft)));
+        expired.iter_mut().for_each(|it| it.pieces.retain(|&(draft, _)| !state.needs(Area::Pieces, draft)));
         (state, expired)
     }
 
@@ -76,7 +76,7 @@ impl Log {
         let pending = state.current.as_ref().filter(|_| state.is_pending).map(|it| it.draft);
         let clear = |area: &Option<Area>| {
             let top = area.map_or_else(|| layout.drafts(), |area| layout.area(area));
-            let is_needed = |draft| Some(draft) == pending || (area.is_some() && state.needs(draft));
+            let is_needed = |draft| Some(draft) == pending || area.is_some_and(|area| state.needs(area, draft));
             let mut outcome = Ok(());
             for name in storage.entries(&top)? {
                 let Some(draft) = DraftId::parse(&name).filter(|&it| is_meant(it) && !is_needed(it)) else { continue };

@@ -306,10 +306,10 @@ impl State {
         claim.log == self.at.log && (claim.number <= self.last_claim() || self.withdrawn.contains(&claim.number))
     }
 
-    /// Whether anything needs the [folders](Folder) of a draft. Once nothing does, no later version can share them.
-    pub fn needs(&self, draft: DraftId) -> bool {
-        let versions = self.spares().map(|(_, version)| version).chain(&self.replaced).chain(&self.current);
-        self.pinned.contains(&draft) || versions.flat_map(|it| &it.folders).any(|folder| folder.draft == draft)
+    /// Whether anything needs a draft's [folder](Folder) in an area. Once nothing does, no later version can share it.
+    pub fn needs(&self, area: Area, draft: DraftId) -> bool {
+        let mut versions = self.spares().map(|(_, version)| version).chain(&self.replaced).chain(&self.current);
+        self.pinned.contains(&draft) || versions.any(|version| version.has_folder(area, draft))
     }
 
     /// The kept versions that will expire in time, the oldest first, each with where it is kept.

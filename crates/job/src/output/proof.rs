@@ -20,7 +20,7 @@ use serde_json::Value;
 
 use super::tally::Tally;
 use super::tree::{Corner, Entry, Leaf, Tree, corner_in, corner_of, leaf_name};
-use crate::model::InputLayer;
+use crate::model::{Ground, InputLayer};
 use crate::update::TileSet;
 use crate::{About, Map, Model};
 
@@ -79,7 +79,13 @@ pub(crate) struct Index {
     pub status: Option<Status>,
     /// Of the labels that were proved, and of the map's.
     digests: [String; 2],
-    /// `None` if its writer could not look at the input.
+    /// The [engine](crate::engine) that has solved it, if that has also written it.
+    #[serde(default)]
+    engine: Option<String>,
+    /// That of its weights.
+    #[serde(default)]
+    pub ground: Option<Ground>,
+    /// `None` if its writer could not look at the input, or if another engine has solved it.
     #[serde(skip)]
     pub layers: Option<Vec<InputLayer>>,
     /// The tiles that updates with named changes have solved since the model's and the guide's layers were recorded.
@@ -136,10 +142,17 @@ impl Index {
             hashes_terms: true,
             status: None,
             digests: Default::default(),
+            engine: None,
+            ground: model.ground,
             layers: None,
             unversioned: TileSet::default(),
             top: Top::Unproved,
         }
+    }
+
+    /// If not, the same files may give another model now, and the same labels other patches and measures.
+    pub fn is_of_this_engine(&self) -> bool {
+        self.engine.as_deref() == Some(crate::engine())
     }
 
     /// `None` if the version has none that this release can use.
@@ -153,7 +166,9 @@ impl Index {
                 FLAT_FORMAT => Top::Flat,
                 _ => return None,
             };
-            Some(Index { layers, top, ..serde_json::from_slice(&zstd::decode_all(text).ok()?).ok()? })
+            let index: Index = serde_json::from_slice(&zstd::decode_all(text).ok()?).ok()?;
+            let is_own = index.is_of_this_engine();
+            Some(Index { layers: Option::filter(layers, |_| is_own), fills_holes: is_own, top, ..index })
         };
         Ok(parent.read_extras(&[INDEX], u64::MAX)?.remove(0).and_then(decode))
     }
@@ -192,15 +207,20 @@ impl Index {
             files.extend(nodes);
         }
         let body = self.encode(report);
-        let hash = *blake3::hash(&body).as_bytes();
-        files.push((INDEX.into(), [&[FORMAT], &hash[..], &body].concat().into()));
+        files.push((INDEX.into(), [&[FORMAT], &blake3::hash(&body).as_bytes()[..], &body].concat().into()));
         contents.parts.extend(put(version, &files)?);
-        contents.about[SEAL] = seal(&hash).into();
+        // An earlier writer under this claim may have stored one, with what it has seen of the input.
+        let head = version.heads(&[Part::InPlace(Area::Extras, INDEX.into())], 1 + blake3::OUT_LEN as u64)?.remove(0);
+        let hash = head.last_chunk().ok_or_else(|| version.log.unusable("its proof is damaged"))?;
+        contents.about[SEAL] = seal(hash).into();
         Ok(())
     }
 
     fn encode(mut self, report: &Value) -> Vec<u8> {
         self.status = Status::deserialize(&report["status"]).ok();
+        // Nothing is known of another engine's ways, so the first update of its result takes the worst.
+        self.engine = (report["engine"] == crate::engine()).then(|| crate::engine().into());
+        self.hashes_terms = self.engine.is_some();
         let keys = ["digest", if self.map.min_pixels.is_empty() { "digest" } else { "written_digest" }];
         // A proof is about the labels, whatever their codes.
         let digest = |key: &str| report[key].as_str().and_then(Digest::parse);

@@ -17,7 +17,7 @@ use super::proof::{Index, pixels_with_data, tiles_of};
 use super::tally::Tally;
 use super::tree::{Corner, Leaf, Tree, corner_of};
 use super::{Destination, Layer, Written, garbled};
-use crate::model::FAR_REACH;
+use crate::model::{FAR_REACH, Ground};
 use crate::update::Update;
 use crate::{About, Map, Task};
 
@@ -65,6 +65,7 @@ pub(super) struct Revision {
     woken: BTreeMap<TileId, Bytes>,
     /// How far beyond the tiles whose model has changed a measure may change.
     reach: u64,
+    ground: Option<Ground>,
     pub threads: usize,
     /// OUT, if that has the update already, so that only its measures are written.
     pub in_place: Option<Written>,
@@ -82,7 +83,17 @@ impl Revision {
     pub fn new(update: &Update, path: PathBuf, model: &About, tiling: Tiling) -> Revision {
         let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
         let (update, map, reach) = (update.clone(), model.map.clone(), model.ground.map_or(0, |_| FAR_REACH));
-        Revision { update, path, tiling, map, woken: BTreeMap::new(), reach, threads, in_place: None }
+        Revision {
+            update,
+            path,
+            tiling,
+            map,
+            woken: BTreeMap::new(),
+            reach,
+            ground: model.ground,
+            threads,
+            in_place: None,
+        }
     }
 
     /// Whether its job's model may lack the files that are far from the change.
@@ -196,7 +207,8 @@ impl Revising<'_> {
             it.version.about[RESULT] == self.parent.version.about[RESULT]
                 && it.version.about.get(RUN).is_some_and(|run| *run == self.parent.version.about[RUN])
                 && it.version.about["measure"] == json!(measure)
-                && self.index.keeps_masks
+                && self.index.is_of_this_engine()
+                && self.index.ground.map(|it| it.is_foreign) == revision.ground.map(|it| it.is_foreign)
                 && it.is_as_written().unwrap_or(false)
         });
         let repaint = &|block: Rect, values: &mut [u8]| {

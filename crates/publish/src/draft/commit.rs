@@ -105,7 +105,7 @@ impl Draft {
         let Log { storage, layout, .. } = &self.log;
         let failed = |cause| self.log.failed(cause);
         let has_lost_its_base = contents.parent.is_some_and(|parent| parent != state.version())
-            || contents.shared.iter().any(|folder| !state.needs(folder.draft));
+            || contents.shared.iter().any(|folder| !state.needs(folder.area, folder.draft));
         if has_lost_its_base || self.log.has_outlived(state, self.claim.seen.number, &contents.about).map_err(failed)? {
             return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
         }

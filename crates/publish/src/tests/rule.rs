@@ -98,12 +98,15 @@ impl Model {
         for &number in self.edited.iter().chain(&[last.saturating_sub(1), last]) {
             assert!(!has_expired(number), "a version has expired too soon");
             assert!(
-                number == 0 || self.log.needs(self.commits[number as usize - 1].1),
+                number == 0 || self.log.needs(Area::Pieces, self.commits[number as usize - 1].1),
                 "a kept version loses its pieces"
             );
         }
         for number in (1..last.saturating_sub(1)).filter(|it| !self.edited.contains(it) && !self.log.is_pending) {
-            assert!(has_expired(number) && !self.log.needs(self.commits[number as usize - 1].1), "a version stays");
+            assert!(
+                has_expired(number) && !self.log.needs(Area::Pieces, self.commits[number as usize - 1].1),
+                "a version stays"
+            );
         }
     }
 }

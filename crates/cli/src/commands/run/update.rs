@@ -116,7 +116,9 @@ pub(super) fn warn_of(planned: &Planned, frontend: &mut impl Frontend) {
         warn_of_undone_pins(planned.undone_pins.len() as u64, [first.top, first.left], frontend);
     }
     if planned.lacks_versions && !planned.is_outdated {
-        frontend.notes()("the map does not record the versions of its input's files, so all of the input is read");
+        frontend.notes()(
+            "the map does not record the versions of its input's files as this build reads them, so all of the input is read",
+        );
     }
     if planned.is_outdated {
         frontend.warn(

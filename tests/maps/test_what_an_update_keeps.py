@@ -131,3 +131,21 @@ def test_the_pieces_of_a_small_vrt_go_once_its_updates_have_expired():
     for runs, options in enumerate([(), update, update, update, (), (), ()], 1):
         rasters.run(*command, *options)
         assert len(list(Path("map.vrt.pieces").iterdir())) == min(runs, 2)
+
+
+def test_naming_the_only_new_file_of_a_resampled_mosaic_is_enough():
+    def write(name, width, left=0, pixel=1):
+        place = rasters.TRANSFORM @ Affine.translation(left, 0) @ Affine.scale(pixel)
+        rasters.write(name, logits(left, 64 // pixel, width // pixel), transform=place, photometric="minisblack")
+        with open("all.txt", "a") as files:
+            print(name, file=files)
+
+    command = "label", "all.txt", *ALONE, "--like", "base.tif", "--tile", 64, "-o"
+    write("base.tif", 2000), write("coarse.tif", 200, 100, pixel=4)
+    rasters.run(*command, "map.tif")
+    write("new.tif", 100, 1800)
+    update, fresh = (
+        rasters.run(*command, "map.tif", "--update", "--changed=new.tif"),
+        rasters.run(*command, "fresh.tif"),
+    )
+    assert update["score"] <= fresh["bound"] + 0.1 and fresh["score"] <= update["bound"] + 0.1

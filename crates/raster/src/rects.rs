@@ -40,10 +40,3 @@ pub(crate) fn interleave(values: &[u8], size: usize, shape: [usize; 3], steps: [
     crate::interleave::interleave(values, size, shape, steps, &mut pixels);
     pixels
 }
-
-/// The pixels of a window that lie within `reach` of a rectangle, in the window's own rows and columns.
-pub(crate) fn reached_in(window: Rect, rect: Rect, reach: u64) -> Option<Rect> {
-    let everywhere = Rect { top: 0, left: 0, height: 1 << 60, width: 1 << 60 };
-    let part = rect.grown(reach, everywhere).intersection(window)?;
-    Some(Rect { top: part.top - window.top, left: part.left - window.left, ..part })
-}

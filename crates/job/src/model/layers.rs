@@ -26,6 +26,9 @@ pub(crate) enum Role {
     Pins,
     Area,
     Previous,
+    /// Where the model's files come to lie, and the guide's. No user can know where a file changes that.
+    ModelPlacement,
+    GuidePlacement,
 }
 
 impl InputLayer {
@@ -48,6 +51,25 @@ impl InputLayer {
 impl Model {
     /// Those of a grid. Pins are told apart by the cells of this side.
     pub(crate) fn layers(&self, cell: usize) -> Result<Vec<InputLayer>, InputError> {
+        let (mut layers, guide) = (self.layers_of_files(cell)?, self.backdrop().map(|backdrop| backdrop.raster));
+        let rasters = [
+            (Role::Model, Role::ModelPlacement, self.rasters().first().copied()),
+            (Role::Guide, Role::GuidePlacement, guide.as_ref()),
+        ];
+        for (of_files, role, raster) in rasters {
+            // A map has those of the model that it is made of.
+            let is_placed = layers.iter().any(|layer| layer.role == role);
+            let files = layers.iter_mut().find(|layer| layer.role == of_files).filter(|_| !is_placed);
+            if let Some((files, raster)) = files.zip(raster) {
+                let placement = InputLayer { role, reach: files.reach, stamps: raster.placement() };
+                files.reach += raster.spread();
+                layers.push(placement);
+            }
+        }
+        Ok(layers)
+    }
+
+    fn layers_of_files(&self, cell: usize) -> Result<Vec<InputLayer>, InputError> {
         let own = match self {
             Model::Map(map) => return map.layers(cell),
             Model::Weighted(weighted) => weighted.layers()?,

@@ -1,6 +1,6 @@
 //! Which version of its files each part of a raster has, so that an update can tell where it may have changed.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use bytes::Bytes;
 use seamline_model::{Image, InputError, Pixels, Rect};
@@ -8,7 +8,7 @@ use seamline_store::Stamp;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Opened, Raster};
-use crate::{rects, side_by_side};
+use crate::{Coverage, rects, side_by_side};
 
 /// So many pixels of a sparse layer are read at most. Beyond that, its blocks keep the stamps of their stored bytes.
 pub(crate) const READ_PIXELS_MAX: usize = 1 << 28;
@@ -78,36 +78,13 @@ impl Stamps {
     pub fn differences<'a>(&'a self, other: &'a Stamps) -> impl Iterator<Item = Rect> + 'a {
         self.missing_in(other).chain(other.missing_in(self)).map(Entry::rect)
     }
-
-    /// Where either has a stamp that the other has nowhere.
-    pub fn unmatched<'a>(&'a self, other: &'a Stamps) -> impl Iterator<Item = Rect> + 'a {
-        [(self, other), (other, self)].into_iter().flat_map(|(own, other)| {
-            let known = HashSet::<_>::from_iter(other.0.iter().map(|entry| entry.stamp));
-            own.0.iter().filter(move |entry| !known.contains(&entry.stamp)).map(Entry::rect)
-        })
-    }
-
-    /// Those of a map which shows a `window` of the raster, and whose pixels depend on all within `reach`. Each also
-    /// covers which of the raster's pixels have come to lie there.
-    pub fn on_map(&self, window: Rect, reach: u64) -> Stamps {
-        Stamps::of_parts(self.iter().filter_map(|(rect, stamp)| {
-            let place = [window.top, window.left, rect.top, rect.left, rect.bottom(), rect.right(), stamp];
-            Some((rects::reached_in(window, rect, reach)?, hash(bytemuck::cast_slice(&place.map(u64::to_le)))))
-        }))
-    }
 }
 
 impl Raster {
-    /// One for each of its files, and one for the ground that its rows and columns are counted from. This reads no file.
+    /// One for each of its files. This reads none of them.
     pub fn stamps(&self) -> Result<Stamps, InputError> {
-        let everywhere = Rect { top: 0, left: 0, height: usize::MAX, width: usize::MAX };
-        let origin = (everywhere, Stamp::of(&self.header.georef.transform).into());
-        Ok(Stamps::of_parts(self.file_stamps()?.iter().chain([origin])))
-    }
-
-    fn file_stamps(&self) -> Result<Stamps, InputError> {
         if let Some(warp) = &self.version.warp {
-            return warp.stamps(Raster::file_stamps);
+            return warp.stamps(Raster::stamps);
         }
         if self.version.manifest.is_none() {
             let whole = (self.header.extent(), Stamp::of(&(self.version.stamp, self.view)).into());
@@ -126,17 +103,29 @@ impl Raster {
         Ok(self.salted(&opened, opened.source.values.stamps(true)?))
     }
 
-    /// How its files' pixels get onto such a [map](Stamps::on_map), whatever those hold. A file that comes or goes may change
-    /// that anywhere. Compare two by what is [unmatched](Stamps::unmatched), since a stamp covers more as its files grow.
-    pub fn placement(&self, window: Rect, reach: u64) -> Stamps {
-        let ways = self.version.warp.iter().flat_map(|warp| warp.ways());
-        let parts = ways.chain([(self.header.extent(), Stamp::of(&[window.top, window.left]).into())]);
-        Stamps::of_parts(parts.filter_map(|(rect, stamp)| Some((rects::reached_in(window, rect, reach)?, stamp))))
+    /// For where its files' pixels come to lie, whatever those hold. A file that comes or goes may change that anywhere: it
+    /// may move the ground from which rows and columns are counted, or lift a layer over another.
+    pub fn placement(&self) -> Stamps {
+        let everywhere = Rect { top: 0, left: 0, height: usize::MAX, width: usize::MAX };
+        let origin = (everywhere, Stamp::of(&self.header.georef.transform).into());
+        // A layer that grows then differs only along its rim.
+        let side = Coverage::side_for(self.header.extent());
+        let in_cells = |(rect, way)| rects::parts(rect, side, side).map(move |cell| (cell, way));
+        Stamps::of_parts(self.version.warp.iter().flat_map(|warp| warp.ways()).flat_map(in_cells).chain([origin]))
     }
 
-    /// All its pixels that may change with what its files hold at some of them.
-    pub fn spread(&self, changed: Rect) -> Vec<Rect> {
-        self.version.warp.iter().flat_map(|warp| warp.spread(changed)).chain([changed]).collect()
+    /// How many pixels beyond a place resampling may carry a change of its files there. It is the whole side of what the
+    /// middle of any patch is spread over, and so twice as far as need be, which leaves room for the patch's distortion.
+    pub fn spread(&self) -> u64 {
+        let Some(warp) = &self.version.warp else { return 0 };
+        let middle = |(Rect { top, left, height, width }, _)| Rect {
+            top: top + height as u64 / 2,
+            left: left + width as u64 / 2,
+            height: 1,
+            width: 1,
+        };
+        let spreads = warp.ways().map(middle).flat_map(|pixel| warp.spread(pixel));
+        spreads.map(|rect| rect.height.max(rect.width) as u64).max().unwrap_or(0)
     }
 
     /// Whether it declares that this value means no data.

@@ -4,6 +4,8 @@
 # kubectl exec seamline-0 -- seamline cluster create --data /var/lib/seamline/node     (once, when the pod runs)
 #
 # Clients in the cluster give --cluster https://seamline:7400 and a token. To grow, scale the Deployment of workers.
+# To upgrade, scale both to 0, change the image, and scale them up again. Kubernetes restarts a pod whose node has left,
+# so lower the replicas as soon as you have drained the last pod, and give the workers no --exit-when-idle.
 apiVersion: v1
 kind: Service
 metadata:
@@ -24,6 +26,8 @@ spec:
   serviceName: seamline
   replicas: 5
   podManagementPolicy: Parallel
+  # A rolling update would run two releases side by side.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: seamline}
   template:
@@ -98,6 +102,7 @@ metadata:
   name: seamline-workers
 spec:
   replicas: 0
+  strategy: {type: Recreate}
   selector:
     matchLabels: {app: seamline-worker}
   template:

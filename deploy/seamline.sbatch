@@ -22,6 +22,8 @@ data=${2:?give a folder for the data}
 shift 2
 port=${SEAMLINE_PORT:-7400}
 
+release() { seamline --version | cut -d " " -f 2; }
+
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if [[ " $* " == *" --worker "* ]]; then
     [ -e "$folder/seeds" ] || { echo "$folder has no cluster yet; start its core nodes first" >&2; exit 2; }
@@ -34,15 +36,18 @@ else
     nodes=$(for host in "${hosts[@]}"; do printf '{"name": "%s", "address": "%s:%s"},' "$host" "$host" "$port"; done)
     echo "{\"id\": \"seamline\", \"nodes\": [${nodes%,}]}" > "$folder/cluster.json"
     (IFS=,; echo "${hosts[*]:0:5}") > "$folder/seeds"
+    release > "$folder/release"
 fi
 seeds=$(< "$folder/seeds")
+wanted=$(cat "$folder/release" 2> /dev/null || release)
 
-# A step for each machine, so that the death of one ends no other.
+# A step for each machine, so that the death of one ends no other. A node that has left on purpose exits with 0.
 for host in "${hosts[@]}"; do
     while true; do
+        [ "$(release)" = "$wanted" ] || { echo "$host stays down: the cluster runs Seamline $wanted, not $(release)" >&2; break; }
         srun --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none seamline node --credentials "$folder/credentials" \
             --data "$data/$host" --listen "$(getent ahostsv4 "$host" | awk '{print $1; exit}'):$port" \
-            --advertise "$host" --machine "$host" "${hosts[@]/#/--deny=$data/}" --join "$seeds" "$@" || true
+            --advertise "$host" --machine "$host" "${hosts[@]/#/--deny=$data/}" --join "$seeds" "$@" && break
         sleep 5
     done &
 done

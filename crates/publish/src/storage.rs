@@ -178,8 +178,8 @@ pub(crate) trait Storage: Send + Sync {
     /// Makes a folder of a draft, and any folder `within` that. Only those who may read OUT can enter it.
     fn make_folder(&self, folder: &Place, within: &str) -> io::Result<()>;
 
-    /// Writes a part into a folder that is there, unless the part is there too.
-    fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<()>;
+    /// Writes a part into a folder that is there, unless the part is there too. Says whether this write is known to have made it.
+    fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<bool>;
 
     /// Gives a file the name of a part too, and says whether the part is there now.
     fn link(&self, _file: &Place, _part: &Place) -> bool {

@@ -28,8 +28,8 @@ use super::Place;
 use super::nodes::{broken, send};
 use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote};
 use crate::api::{Error, JobId};
-use crate::machine;
 use crate::painting::Painted;
+use crate::{machine, release};
 
 /// How often the dealer asks which nodes are up.
 const RENEW_EVERY: Duration = Duration::from_secs(3);
@@ -469,7 +469,11 @@ impl Remote {
         let response = self.nodes.while_alive(node, send(request)).await?;
         Ok(stream::try_unfold((response, Vec::new()), async move |(mut response, mut buffer)| {
             loop {
-                if let Some(word) = Painted::take_frame(&mut buffer)? {
+                let with_releases = |error| match error {
+                    Error::Unreadable(why) => Error::Unreadable(why + &release::note_on_node(response.headers())),
+                    error => error,
+                };
+                if let Some(word) = Painted::take_frame(&mut buffer).map_err(with_releases)? {
                     return Ok(Some((word, (response, buffer))));
                 }
                 match self.nodes.while_alive(node, async { response.chunk().await.map_err(broken) }).await? {

@@ -339,11 +339,11 @@ impl Storage for Disk {
         Ok(())
     }
 
-    fn put(&self, _: DraftId, part: &Place, content: &mut dyn Read, _: u64) -> io::Result<()> {
+    fn put(&self, _: DraftId, part: &Place, content: &mut dyn Read, _: u64) -> io::Result<bool> {
         self.system.before_call()?;
         match Staged::write_new(path_of(part), content) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            written => written,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            written => written.map(|()| true),
         }
     }
 

@@ -440,7 +440,11 @@ impl Draft {
 
     /// Writes a part of this size. It does no harm if another try has done so.
     pub fn put(&self, part: &Part, content: &mut dyn Read, size: u64) -> Result<(), OutputError> {
-        self.write(|| self.log.storage.put(self.id(), &self.place_of(part), content, size))
+        if !self.write(|| self.log.storage.put(self.id(), &self.place_of(part), content, size))? {
+            // That try may have been another release's, and its bytes stay.
+            self.receipts.lock().unwrap().heads.remove(&part.suffix());
+        }
+        Ok(())
     }
 
     /// Makes a write, and takes it back if it has come too late for whoever has cleared up after the claim.

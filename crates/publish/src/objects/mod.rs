@@ -204,13 +204,13 @@ impl Objects {
         part: &Place,
         (content, size): (&mut dyn Read, u64),
         is_fenced: bool,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         if size <= WHOLE_BYTES_MAX && !is_fenced {
             let mut whole = vec![0; size as usize];
             content.read_exact(&mut whole)?;
             let is_in_place = !part.to_string().starts_with(&self.layout.drafts().to_string());
             let put = if is_in_place { Bucket::put_to_stay } else { Bucket::put };
-            return put(&*self.bucket, part, whole.into(), None).map(drop);
+            return put(&*self.bucket, part, whole.into(), None).map(|tag| tag.is_some());
         }
         let watch = |upload: Upload| match upload {
             Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
@@ -218,8 +218,8 @@ impl Objects {
         };
         match self.bucket.upload(part, (content, size), None, &watch) {
             // A request that was repeated may find that its own first try has completed the upload.
-            Err(error) if error.kind() == ErrorKind::NotFound && self.bucket.head(part)?.is_some() => Ok(()),
-            uploaded => uploaded.map(drop),
+            Err(error) if error.kind() == ErrorKind::NotFound && self.bucket.head(part)?.is_some() => Ok(false),
+            uploaded => uploaded.map(|tag| tag.is_some()),
         }
     }
 
@@ -352,7 +352,7 @@ impl Storage for Objects {
         Ok(())
     }
 
-    fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<()> {
+    fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<bool> {
         // Two versions of a single file or of a sidecar may have one tag.
         self.stage(
             draft,

@@ -5,7 +5,6 @@ import shutil
 from pathlib import Path
 
 import pytest
-import rasterio
 
 import corpus
 import jobs
@@ -13,7 +12,6 @@ import rasters
 
 pytestmark = pytest.mark.parametrize("release", corpus.having("series"))
 each_ending = pytest.mark.parametrize("ending", ["tif", "vrt", "zarr"])
-CORRECTED = (8, 24), (8, 24)
 
 
 @pytest.fixture
@@ -62,16 +60,12 @@ def test_an_old_map_with_a_tree_of_proofs_is_updated_and_goes_back(unpack, endin
     assert update["changed_pixels"] == (rasters.read(out).squeeze() != before).sum() < 1000
 
 
-@pytest.mark.parametrize("is_undone", [False, True])
-def test_learning_finds_by_an_old_census_whether_the_annotations_have_changed(unpack, is_undone):
+def test_learning_from_weights_with_an_old_census_misses_no_corrected_annotation(unpack):
+    """So many have been corrected that it starts afresh, whether or not it can read that census."""
     unpack("inputs")
     command = unpack("census")["command"].split()
-    if is_undone:
-        with rasterio.open("census/scenes/a/annotations.tif", "r+") as file:
-            file.write((file.read(window=CORRECTED) + 2) % 3, window=CORRECTED)
     jobs.succeed(*command, "--weights", "census/weights.json", "-o", "next.json")
-    old, new = (json.loads(Path(name).read_text())["made_from"] for name in ("census/weights.json", "next.json"))
-    assert (new["weights_digest"] == old["weights_digest"], new["data"]["trained_pixels"] == 0) == (
-        is_undone,
-        is_undone,
-    )
+    jobs.succeed(*command, "-o", "fresh.json")
+    names = "census/weights.json", "next.json", "fresh.json"
+    old, new, fresh = (json.loads(Path(name).read_text())["made_from"]["weights_digest"] for name in names)
+    assert old != new == fresh

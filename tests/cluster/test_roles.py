@@ -103,3 +103,9 @@ def test_workers_do_not_count_among_the_machines_that_a_drain_needs(up):
     cluster = up(3, "--workers", 1)
     response, body = cluster.call(cluster.nodes()["n1"]["address"], "POST", "node/drain")
     assert response.status == 409 and b"2 machines would be up" in body
+
+
+def test_a_worker_can_be_drained_however_few_core_nodes_there_are(up):
+    cluster = up(1, "--workers", 1)
+    jobs.succeed("drain", "n2", "--cluster", cluster.folder)
+    assert "cannot be drained" in jobs.run("drain", "n1", "--cluster", cluster.folder).stderr

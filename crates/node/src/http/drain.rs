@@ -71,7 +71,7 @@ pub(super) async fn drain(
     let others = staying.filter(|member| *member.profile.address != config.address);
     let machines: BTreeSet<&str> = others.map(|member| member.profile.machine.as_str()).collect();
     let needed = VOTERS_LEFT_MIN.max(config.replicas as usize);
-    if machines.len() < needed {
+    if config.role.is_core() && machines.len() < needed {
         return Err(Error::Stopped(format!(
             "{} cannot be drained: without it {} machines would be up, workers aside, and {needed} are needed; add one first",
             config.name,

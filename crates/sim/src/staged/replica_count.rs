@@ -96,3 +96,28 @@ fn a_job_from_before_a_rise_is_archived_on_the_new_number_of_replicas() -> Resul
     }
     Ok(())
 }
+
+/// Only the last host asks for three. Whether or not any view of the members outlasts its absence, that is no consent.
+#[test]
+fn the_number_does_not_fall_while_a_node_that_asks_for_more_is_down() -> Result<(), Violation> {
+    for do_all_restart in [false, true] {
+        let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
+        world.run_until(|world| world.has_reached("a job is archived"))?;
+        for host in 0..2 {
+            world.kill(host, SECOND)?;
+            world.cluster.hosts[host].config.mode = Mode::Cluster { replicas: 1 };
+            world.run_for(10)?;
+        }
+        world.kill(2, 60 * SECOND)?;
+        if do_all_restart {
+            world.kill(0, SECOND)?;
+            world.kill(1, SECOND)?;
+        }
+        world.run_for(120)?;
+        let id = world.scenario.jobs[0].id();
+        for shard in 0..world.known[0].shards.unwrap() {
+            assert!(world.cluster.hosts.iter().all(|host| host.results(id).any(|held| held == shard)));
+        }
+    }
+    Ok(())
+}

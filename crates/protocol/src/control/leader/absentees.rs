@@ -48,6 +48,12 @@ impl Absentees {
         self.inherited_count.max(core(view).filter(|member| !member.is_leaving).count() as u32)
     }
 
+    /// Whether every core member has joined this leader, also those that only the last one has known.
+    pub fn are_all_back(&self, view: &View, has_joined: impl Fn(&Member) -> bool) -> bool {
+        core(view).count() as u32 >= self.inherited_count
+            && core(view).all(|member| has_joined(member) || member.is_leaving)
+    }
+
     pub fn may_hold(&self, view: &View, job: JobId) -> bool {
         let mut absent = core(view).filter(|member| !member.up && !member.is_leaving);
         self.inherited_count > 0

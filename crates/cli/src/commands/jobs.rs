@@ -224,7 +224,10 @@ fn list(on: &Cluster, jobs: &[JobView]) -> Result<(), Failure> {
 impl Filter {
     /// Their statuses, oldest first.
     pub fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
-        self.among(Client::jobs, client)
+        let jobs = self.among(Client::jobs, client)?;
+        // Each job says whether its list is confirmed, which an empty list cannot.
+        let is_filtered = self.mine || self.user.is_some() || !self.state.is_empty();
+        if jobs.is_empty() && is_filtered { self.among(Client::confirmed_jobs, client) } else { Ok(jobs) }
     }
 
     fn among(&self, all: fn(&Client) -> Result<Vec<JobView>, Error>, client: &Client) -> Result<Vec<JobView>, Failure> {

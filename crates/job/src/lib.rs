@@ -69,7 +69,7 @@ pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
     Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
-pub use output::{ClassCount, MeasureRequest, Measured, SquareCounts, class_counts, restore};
+pub use output::{ClassCount, MeasureRequest, Measured, SquareCounts, class_counts, finish_run, restore};
 pub use overflow::Overflow;
 pub use planning::{Change, Planned, UpdateRequest, plan_series_update, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};

@@ -309,13 +309,34 @@ impl Log {
             errors.into_iter().next().map_or(Ok(()), Err)
         };
         let log = Log::unread(output)?;
-        for draft in log.storage.entries(&log.layout.drafts()).map_err(|cause| log.refused(cause))? {
-            let place = log.layout.drafts().join(&draft).join(HANDOVER);
-            let text = log.storage.read(&place).map_err(|cause| log.failed(cause))?;
-            let handover = text.and_then(|text| serde_json::from_slice::<Handover<Contents>>(&text).ok());
-            handover.and_then(|handover| handover.map).map_or(Ok(()), |map| finish(log.referred_to(&map)?))?;
+        for map in log.maps_of_handovers().map_err(|cause| log.refused(cause))? {
+            finish(log.referred_to(&map)?)?;
         }
         finish(log)
+    }
+
+    /// The same for the commits of other outputs only. One who may not read its drafts cannot write it, and finishes none.
+    pub fn finish_commits_that_name_it(&self) -> Vec<OutputError> {
+        let finish = |map: &Reference| {
+            let log = self.referred_to(map)?;
+            Ok(log.reread().map_err(|cause| log.refused(cause))?.finish_commit()?.1)
+        };
+        match self.maps_of_handovers() {
+            Ok(maps) => maps.iter().flat_map(|map| finish(map).unwrap_or_else(|error| vec![error])).collect(),
+            Err(cause) if cause.kind() == ErrorKind::PermissionDenied => Vec::new(),
+            Err(cause) => vec![self.failed(cause)],
+        }
+    }
+
+    /// The maps whose commits may name one of its drafts.
+    fn maps_of_handovers(&self) -> io::Result<Vec<Reference>> {
+        let mut maps = Vec::new();
+        for draft in self.storage.entries(&self.layout.drafts())? {
+            let text = self.storage.read(&self.layout.drafts().join(&draft).join(HANDOVER))?;
+            let handover = text.and_then(|text| serde_json::from_slice::<Handover<Contents>>(&text).ok());
+            maps.extend(handover.and_then(|handover| handover.map));
+        }
+        Ok(maps)
     }
 
     /// Commits and installs the companions that one of its commits names. It gives the errors of those that are still due.

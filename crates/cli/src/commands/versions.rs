@@ -43,6 +43,9 @@ pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure
             log.versions().map_err(|why| Failure::Failed(format!("{} cannot be read: {why}", log.place())))?;
         Ok::<_, Failure>((log, versions))
     };
+    for why in seamline_job::finish_run(&Log::read(&output)?) {
+        terminal::note(printable(&format!("warning: an output of the same run may not be in place: {why}")));
+    }
     let (log, mut versions) = read()?;
     if versions.is_empty() {
         return Err(Failure::BadInput(format!("there is no {}, and no version of it is kept", log.place())));
@@ -54,14 +57,12 @@ pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure
             let names: Vec<_> = versions.iter().map(|version| &*version.name).collect();
             return Err(Failure::BadInput(format!("{} has no version {name}, only {}", log.place(), names.join(", "))));
         };
-        if wanted.kept != Kept::Current {
-            for place in seamline_job::restore(&log, wanted)? {
-                terminal::note(printable(&format!(
-                    "warning: {place} stays, since that run has not written it, and may not fit the restored dates"
-                )));
-            }
-            (_, versions) = read()?;
+        for place in seamline_job::restore(&log, wanted)? {
+            terminal::note(printable(&format!(
+                "warning: {place} stays, since that run has not written it, and may not fit the restored dates"
+            )));
         }
+        (_, versions) = read()?;
     }
     if !json {
         terminal::print(row(["VERSION", "WRITTEN (UTC)", "SIZE", "KEPT", "WHERE"]))?;

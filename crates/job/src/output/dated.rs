@@ -28,6 +28,11 @@ impl DatedLogs {
         Some(Log::names_in(folder).map(|names| DatedLogs(names.iter().filter_map(read).collect())).map_err(failed))
     }
 
+    /// Those that could be read.
+    pub fn into_logs(self) -> impl Iterator<Item = Log> {
+        self.0.into_values().flatten()
+    }
+
     /// That of one date's map, as it was.
     pub fn take(&mut self, path: &Path) -> Result<Log, OutputError> {
         match self.0.remove(path) {

@@ -1,10 +1,13 @@
 //! Brings back an earlier version. The maps of a series come back together, since only then do they keep its rules.
 
+use std::collections::BTreeSet;
+
 use seamline_io::OutputError;
 use seamline_publish::{Kept, Listed, Log, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::dated::DatedLogs;
 use super::draft::DATE;
 use super::revision::RUN;
 
@@ -20,13 +23,17 @@ struct Siblings {
     paths: Vec<String>,
     /// The number of the file that records this.
     own: usize,
+    /// The name of the date that was held before the first of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    held: Option<String>,
 }
 
 /// Adds the places of all files of a series to what the commit of one of them records.
-pub(super) fn record_series(places: &[String], own: usize, about: &mut Value) {
+pub(super) fn record_series(places: &[String], own: usize, held: Option<&str>, about: &mut Value) {
     let folders = places[0].match_indices('/').map(|(at, _)| &places[0][..=at]);
     let shared = folders.take_while(|folder| places.iter().all(|place| place.starts_with(folder))).last().unwrap_or("");
-    about[SERIES] = json!(Siblings { paths: places.iter().map(|place| place[shared.len()..].into()).collect(), own });
+    let paths = places.iter().map(|place| place[shared.len()..].into()).collect();
+    about[SERIES] = json!(Siblings { paths, own, held: held.map(String::from) });
 }
 
 /// Where the files of a series are, as seen from one of them.
@@ -70,11 +77,31 @@ fn places_of(log: &Log, version: Option<&Version>) -> Places {
     siblings.unwrap_or_default().seen_from(&log.place().to_string())
 }
 
-/// Publishes a kept version again. It gives the places of the files that were written with those which it has replaced,
+/// Finishes what a killed writer has committed for this output in the logs of others: that of its map, or those of the other
+/// dates of its series. It gives the reasons for whatever it could not finish. The log may then be out of date.
+pub fn finish_run(log: &Log) -> Vec<OutputError> {
+    let mut errors = log.finish_commits_that_name_it();
+    // A date that is in place already has no draft left that could lead to the commit.
+    let others = places_of(log, log.current()).members.into_iter().filter(|place| *place != log.place().to_string());
+    for other in others.map(|place| Log::read(place.as_ref())) {
+        match other.and_then(|other| other.finish_commit()) {
+            Ok((_, left_out)) => errors.extend(left_out),
+            // Its folder has been removed.
+            Err(OutputError::Unusable(_)) => {}
+            Err(error) => errors.push(error),
+        }
+    }
+    errors
+}
+
+/// Publishes a kept version again, with every date of its run that has been replaced. It gives the places of the files that were written with those which it has replaced,
 /// but not with the kept one, and so stay as they are.
 pub fn restore(log: &Log, kept: &Listed) -> Result<Vec<String>, OutputError> {
     let Places { members: places, outsiders } = places_of(log, kept.version.as_ref());
     let Some(run) = kept.version.as_ref().map(|version| &version.about[RUN]).filter(|_| !places.is_empty()) else {
+        if kept.kept == Kept::Current {
+            return Ok(Vec::new());
+        }
         return log.restore(kept).map(|_| others_of(log, &[log.place().to_string()]));
     };
     for place in &outsiders {
@@ -107,10 +134,37 @@ pub fn restore(log: &Log, kept: &Listed) -> Result<Vec<String>, OutputError> {
             all.push((other, found));
         }
     }
+    if all.is_empty() {
+        return Ok(Vec::new());
+    }
+    staying.extend(solved_against(&all)?.into_iter().filter(|place| !places.contains(place)));
     Log::restore_together(&Vec::from_iter(all.iter().map(|(log, kept)| (log, kept))))?;
     staying.sort();
     staying.dedup();
     Ok(staying)
+}
+
+/// The later dates whose run has held one of these. That run has written nothing to their logs, so it is found by their names.
+fn solved_against(restored: &[(Log, Listed)]) -> Result<Vec<String>, OutputError> {
+    let (mut dates, mut patterns) = (BTreeSet::new(), BTreeSet::new());
+    for (log, version) in restored.iter().filter_map(|(log, kept)| Some((log, kept.version.as_ref()?))) {
+        let (place, Some(date)) = (log.place().to_string(), version.about[DATE].as_str()) else { continue };
+        let siblings = Siblings::deserialize(&version.about[SERIES]).unwrap_or_default();
+        // The folder that has all dates is named after none.
+        let own = siblings.paths.get(siblings.own).filter(|own| own.contains(date) && place.ends_with(*own));
+        let start = own.map(|own| place.len() - own.len()).or_else(|| place.rfind(date));
+        patterns.extend(start.map(|at| format!("{}{}", &place[..at], place[at..].replace(date, crate::DATE))));
+        dates.insert(date);
+    }
+    let holds_one = |log: &Log| {
+        let siblings = log.current().and_then(|version| Siblings::deserialize(&version.about[SERIES]).ok());
+        siblings.and_then(|siblings| siblings.held).is_some_and(|held| dates.contains(&*held))
+    };
+    let mut later = Vec::new();
+    for logs in patterns.iter().filter_map(|pattern| DatedLogs::now(pattern.as_ref())) {
+        later.extend(logs?.into_logs().filter(holds_one).map(|log| log.place().to_string()));
+    }
+    Ok(later)
 }
 
 /// The files that were written with a log's current version, but for the `restored` ones.
@@ -125,7 +179,7 @@ mod tests {
 
     fn seen_from(place: &str, written: &[&str]) -> [Vec<String>; 2] {
         let mut about = json!({});
-        record_series(&Vec::from_iter(written.iter().map(|&it| it.to_owned())), 0, &mut about);
+        record_series(&Vec::from_iter(written.iter().map(|&it| it.to_owned())), 0, None, &mut about);
         let Places { members, outsiders } = Siblings::deserialize(&about[SERIES]).unwrap().seen_from(place);
         [members, outsiders]
     }

@@ -49,7 +49,7 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(update) = done.get("update") {
         let [changed, woken, pixels] =
             ["changed_tiles", "woken_tiles", "changed_pixels"].map(|key| number(&update[key]));
-        add("parent", format!("version {}, whose scale of contrast and rounding are kept", update["parent"]));
+        add("parent", format!("version {}", update["parent"]));
         let gap = update.get("woken_gap").map_or(String::new(), |gap| format!(", with a gap of {}", percent(gap)));
         add("tiles", format!("{changed} have changed, and {woken} woke{gap}"));
         let [top, left, height, width] = ["top", "left", "height", "width"].map(|key| &update["extent"][key]);

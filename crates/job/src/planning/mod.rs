@@ -88,7 +88,8 @@ struct Proof<'a> {
     tiles: BTreeMap<TileId, TileProof>,
 }
 
-/// Plans the update of the map that a command has found at OUT, and gives the model, with that map's scales of contrast.
+/// Plans the update of the map that a command has found at OUT, and gives the model, with that map's scales of contrast
+/// if they still fit.
 ///
 /// `describe` may be told the only pixels that will be read.
 pub fn plan_update<E: From<InputError> + From<OutputError>>(
@@ -108,13 +109,22 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     let named = changes.iter().map(|change| change.pixels(&index)).collect::<Result<Vec<_>, _>>()?;
     let named = (!named.is_empty()).then(|| Vec::from_iter(named.into_iter().flatten()));
 
+    // A change of a small part is no change of the whole guide's scale, which would be dear to sample.
+    let is_wide = |rects: &Vec<Rect>| {
+        let area = |rect: &Rect| rect.height as u128 * rect.width as u128;
+        2 * rects.iter().map(area).sum::<u128>() > area(&tiling.shape().rect())
+    };
+    let is_sampled = named.as_ref().is_none_or(|rects| !index.map.calibration.is_empty() && is_wide(rects));
+    let whole = if is_sampled && whole.is_none() { Some(describe(None)?) } else { whole };
+    let sampled = whole.as_ref().filter(|_| is_sampled).map(|model| model.about().map.calibration);
+    let calibration = sampled.filter(|sampled| !index.map.calibration.fits(sampled)).unwrap_or(index.map.calibration);
+
     let mut focus = named.as_ref().filter(|_| whole.is_none()).map(|rects| first_focus(tiling, rects));
-    let describe =
-        |focus: Option<_>| describe(focus.map(|rect| Focus { rect, calibration: Some(index.map.calibration) }));
+    let describe = |focus: Option<_>| describe(focus.map(|rect| Focus { rect, calibration: Some(calibration) }));
     let mut model = whole.map_or_else(|| describe(focus), Ok)?;
     let check = |model: &mut Model| {
         let config = config_for::<E>(log, &settings, model)?;
-        model.calibrate(index.map.calibration);
+        model.calibrate(calibration);
         Ok::<_, E>(refusals::check_alike(log, &index, &Index::new(config, &model.about(), index.section_side))?)
     };
     check(&mut model)?;
@@ -276,7 +286,8 @@ impl<'a> Proof<'a> {
         let all = || (0..tiling.tiles()).map(TileId).collect::<BTreeSet<_>>();
         let may_fill = layers.iter().any(|layer| [Role::Pins, Role::Previous].contains(&layer.role));
         let has_other_model = !index.fills_holes && about.map.has_holes && may_fill;
-        let old = index.layers.as_deref().filter(|_| !is_outdated && !has_other_model);
+        let is_rescaled = about.map.calibration != index.map.calibration;
+        let old = index.layers.as_deref().filter(|_| !is_outdated && !has_other_model && !is_rescaled);
         let mut suspects = old.map_or_else(all, |old| suspects(tiling, model.corner(), [old, layers], named));
         if named.is_none() {
             suspects.extend(index.unversioned.iter());

@@ -6,12 +6,13 @@ use serde_json::{Value, json};
 
 use crate::output::Index;
 
-/// These keys of a model's reading name its files or their versions, which may change.
-const INPUTS: [&str; 9] = [
+/// These keys of a model's reading name its files or their versions, or are sampled from them, and so may change.
+const INPUTS: [&str; 10] = [
     "input",
     "input_version",
     "like",
     "resampling",
+    "guide_mean_square",
     "pins",
     "pins_digest",
     "aoi_digest",

@@ -3,6 +3,7 @@
 use seamline_io::OutputError;
 use seamline_model::InputError;
 use seamline_publish::Log;
+use seamline_raster::Calibration;
 
 use super::{Planned, refusals};
 use crate::model::Packed;
@@ -10,7 +11,8 @@ use crate::output::{Index, RUN, solution};
 use crate::update::{SeriesPlan, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
 
-/// Plans the update of the maps that a command has found at OUT, and gives the model, with their scales of contrast.
+/// Plans the update of the maps that a command has found at OUT, and gives the model, with those of their scales of contrast
+/// that still fit.
 pub fn plan_series_update<E: From<InputError> + From<OutputError>>(
     beginning: &Beginning,
     settings: &Settings,
@@ -23,7 +25,9 @@ pub fn plan_series_update<E: From<InputError> + From<OutputError>>(
     let index = solution::read_index(&parent)?.ok_or_else(no_solution)?;
     let mut settings = settings.clone();
     settings.entry("tile").or_insert(index.config.tile.into());
-    model.calibrate_dates(&index.map.calibrations);
+    let kept_if_it_fits = |(&kept, sampled): (&Calibration, _)| if kept.fits(&sampled) { kept } else { sampled };
+    let calibrations = index.map.calibrations.iter().zip(model.about().map.calibrations).map(kept_if_it_fits);
+    model.calibrate_dates(&Vec::from_iter(calibrations));
     let about = model.about();
     let (Task::LabelSeries(config), Some(dates)) = (Task::new(Goal::Label, &settings, &about)?, &about.map.dates)
     else {

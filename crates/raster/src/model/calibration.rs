@@ -1,9 +1,13 @@
-//! What a model takes from a sample of its guide. It enters every edge, so an update keeps its parent's.
+//! What a model takes from a sample of its guide. It enters every edge, so an update keeps its parent's while that fits.
 
 use serde::{Deserialize, Serialize};
 
 use super::Scored;
 use super::network::Filter;
+
+/// A scale still fits while the square of the contrast is within this factor of its own. To keep it is like changing
+/// `--sharpness` by that factor at most.
+const DRIFT_MAX: f64 = 1.5;
 
 /// The scales of contrast of one model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +26,18 @@ impl Calibration {
     /// How far the model's filter carries a change of one pixel. It is 0 without one.
     pub fn filter_reach(&self) -> u64 {
         self.filter.map_or(0, |_| Filter::REACH)
+    }
+
+    /// Whether it may stand in for the one that a new sample has given.
+    pub fn fits(&self, sampled: &Calibration) -> bool {
+        // The earliest maps have kept no `m`, but all have the sharpness over it.
+        let squares = |of: &Calibration| {
+            [of.guide.map(|[sharpness, _]| sharpness), of.filter.map(|filter| f64::from(filter.contrast).powi(2))]
+        };
+        squares(self).into_iter().zip(squares(sampled)).all(|pair| match pair {
+            (Some(kept), Some(new)) => kept.max(new) <= DRIFT_MAX * kept.min(new),
+            (kept, new) => kept.is_none() && new.is_none(),
+        })
     }
 
     /// Whether the model has none.

@@ -28,7 +28,7 @@ const STRIPE_VALUES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Filter {
     /// The median distance between neighbours, so that the guide's units do not matter.
-    contrast: f32,
+    pub(in crate::model) contrast: f32,
 }
 
 /// A network's scores behind the filter.

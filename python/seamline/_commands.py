@@ -111,14 +111,18 @@ def own_flags(command: str) -> argparse.ArgumentParser:
     return ours
 
 
-def with_rasters(command: str, words: list[str]) -> list[str]:
+def files_of(command: str, own: argparse.Namespace) -> dict[str, list[str]]:
+    """The values of those of the program's flags that may name vector files."""
+    given = {flag: getattr(own, flag.replace("-", "_")) for flag in DRAWN.get(command, MAP_FLAGS)}
+    return {flag: it if isinstance(it, list) else [it] for flag, it in given.items() if it is not None}
+
+
+def with_rasters(command: str, own: argparse.Namespace, rest: list[str]) -> list[str]:
     """The arguments of one of the program's commands, with a raster in the place of each vector file."""
-    own, rest = own_flags(command).parse_known_args(words)
     drawing = Drawing.of_flags(own, "--trust-input" in rest)
     if command == "evaluate":
         return with_drawn_truths(rest, drawing)
-    given = {flag: getattr(own, flag.replace("-", "_")) for flag in DRAWN.get(command, MAP_FLAGS)}
-    files = {flag: it if isinstance(it, list) else [it] for flag, it in given.items() if it is not None}
+    files = files_of(command, own)
     try:
         _native.reading_in([command, *rest, *as_flags(files)])
     except BadInput:
@@ -196,7 +200,11 @@ def run(words: list[str], program: Callable[[list[str]], int]) -> int:
                 code = program(words)
                 print("\n" + own_flags(command).format_help(), end="")
                 return code
-            words = [command, *with_rasters(command, rest)]
+            flags, rest = own_flags(command).parse_known_args(rest)
+            # To read and draw may take long, and the result of a command that begins meanwhile must stay.
+            if code := _native.begin([command, *rest, *as_flags(files_of(command, flags))]):
+                return code
+            words = [command, *with_rasters(command, flags, rest)]
     except Error as error:
         message = re.sub(r"(\w+)=True", lambda keyword: "--" + keyword[1].replace("_", "-"), str(error))
         print(f"error: {message}", file=sys.stderr)

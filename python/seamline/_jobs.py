@@ -75,6 +75,8 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         try:
             confidence, trust_map, certificate, change = map(options.get, ("confidence", "trust_map", "certificate", "change"))
             places = places_of(file, confidence, trust_map, certificate, change, written_dates(model))
+            drawn = [options.get("annotations"), options.get("validate")]
+            places.check_apart([it for it in drawn if isinstance(it, (str, os.PathLike))], [file])
             answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places, stage.origins), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":

@@ -6,6 +6,7 @@ import os
 import shutil
 import tempfile
 import threading
+import time
 import warnings
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -57,7 +58,7 @@ def sheets(
     In `output`, `{name}` stands for the polygon's `field`. A sheet is on the map's own grid, and has the pixels whose
     centres its polygon covers, so sheets that share their borders add up to the map. Returns the names of the files.
     """
-    pattern = os.fspath(output)
+    began, pattern = time.time(), os.fspath(output)
     if PLACEHOLDER not in pattern or is_url(pattern) or not pattern.lower().endswith((".tif", ".tiff")):
         raise BadInput(f"{pattern} is no pattern for sheets; give a path on a disk, such as 'sheets/{PLACEHOLDER}.tif'")
     source = Map(labels, legend)
@@ -68,7 +69,7 @@ def sheets(
             raise BadInput(f"{sheet.path} exists, and may have been edited; name other files, or say overwrite=True")
     # This also finds a map that is none, before anything is written.
     codes = {*source.names, *(code for _, code, _, _ in pieces.totals(zones.polygons))}
-    cutter = Cutter(source, BYTE_NO_DATA if max(codes, default=0) < BYTE_NO_DATA else NO_DATA, overwrite)
+    cutter = Cutter(source, BYTE_NO_DATA if max(codes, default=0) < BYTE_NO_DATA else NO_DATA, overwrite, began)
     with ThreadPoolExecutor(threads or len(os.sched_getaffinity(0))) as pool:
         try:
             return list(pool.map(cutter.write, planned))
@@ -111,8 +112,8 @@ def palette_of(name: str) -> dict[int, Any]:
 class Cutter:
     """Writes sheets on any thread, each whole or not at all."""
 
-    def __init__(self, source: Map, nodata: int, overwrite: bool) -> None:
-        self.source, self.nodata, self.overwrite = source, nodata, overwrite
+    def __init__(self, source: Map, nodata: int, overwrite: bool, began: float) -> None:
+        self.source, self.nodata, self.overwrite, self.began = source, nodata, overwrite, began
         self.kind = np.uint8 if nodata == BYTE_NO_DATA else np.uint16
         self.palette = {code: it for code, it in palette_of(source.reader.name).items() if code < nodata}
         self.has_ended = threading.Event()
@@ -141,7 +142,7 @@ class Cutter:
         except OSError as error:
             raise BadInput(f"{sheet.path} cannot be written: {error.strerror}") from None
         with scratch:
-            result = _native.NewFile(sheet.path, like=self.source.reader, overwrite=self.overwrite)
+            result = _native.NewFile(sheet.path, like=self.source.reader, overwrite=self.overwrite, began=self.began)
             draft, tags = (
                 Path(scratch.name, "draft.tif"),
                 {f"CLASS_{code}": it for code, it in self.source.names.items()},

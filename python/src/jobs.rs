@@ -33,6 +33,12 @@ impl Places {
         Places::default()
     }
 
+    /// Refuses outputs that are among these files, which the package reads in the program's stead.
+    #[staticmethod]
+    fn check_apart(inputs: Vec<PathBuf>, outputs: Vec<PathBuf>) -> PyResult<()> {
+        seamline_job::Inputs::named(inputs).check_apart(outputs.iter().map(PathBuf::as_path)).map_err(raise)
+    }
+
     fn take(
         &self,
         path: PathBuf,

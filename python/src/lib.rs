@@ -50,6 +50,12 @@ fn main(python: Python<'_>, arguments: Vec<OsString>, relaunch: Vec<OsString>) -
     python.detach(|| seamline_cli::main(arguments.into_iter(), Some(relaunch)))
 }
 
+/// See [`seamline_cli::begin`].
+#[pyfunction]
+fn begin(python: Python<'_>, words: Vec<OsString>) -> u8 {
+    python.detach(|| seamline_cli::begin(words))
+}
+
 /// See [`seamline_cli::arguments_of`].
 #[pyfunction]
 fn arguments_of(words: Vec<OsString>) -> (Vec<OsString>, std::collections::BTreeMap<String, OsString>) {
@@ -60,7 +66,7 @@ fn arguments_of(words: Vec<OsString>) -> (Vec<OsString>, std::collections::BTree
 mod _native {
     #[pymodule_export]
     use super::{
-        arguments_of,
+        arguments_of, begin,
         call::Call,
         chunk::{Chunk, Spares},
         file::{File, decompress, index_checksum},

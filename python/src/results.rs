@@ -121,14 +121,16 @@ enum Target {
 #[pymethods]
 impl NewFile {
     /// Claims a path that is none of the `inputs`, and none of the files that `answer` or the raster `like` was made of.
+    /// A caller that has had slow work to do says when it `began`, in seconds since 1970.
     #[new]
-    #[pyo3(signature = (path, answer = None, like = None, inputs = Vec::new(), overwrite = false))]
+    #[pyo3(signature = (path, answer = None, like = None, inputs = Vec::new(), overwrite = false, began = None))]
     fn claim(
         path: PathBuf,
         answer: Option<&Bound<'_, PyAny>>,
         like: Option<&Reader>,
         inputs: Vec<PathBuf>,
         overwrite: bool,
+        began: Option<f64>,
     ) -> PyResult<NewFile> {
         let answer: Option<Answer> = answer.map(|answer| read(answer, "the answer")).transpose()?;
         let all = answer.iter().map(|answer| answer.best.model.inputs.clone()).chain(like.map(Reader::inputs));
@@ -141,7 +143,10 @@ impl NewFile {
                 Ok(Target::Result(Mutex::new(draft).into(), answer.best.report_for_files().clone()))
             }
             None => {
-                let mut place = PlainFile::begin(&path)?;
+                let mut place = match began {
+                    Some(seconds) => PlainFile::begun_at(&path, (seconds * 1e3) as u64)?,
+                    None => PlainFile::begin(&path)?,
+                };
                 place.claim(overwrite).map(|()| Target::Other(place.into()))
             }
         };

@@ -107,6 +107,19 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
     }
 }
 
+/// Takes the place of a job's command among the writers of its outputs, for a [`main`] that comes after some slow work.
+/// The words are without the program's name. It gives an exit code, which is 0 if the command is to go on.
+pub fn begin(words: Vec<OsString>) -> u8 {
+    let matches = interface().no_binary_name(true).try_get_matches_from(words);
+    // The program says what is wrong with the words.
+    let Ok(arguments) = matches.and_then(|matches| Arguments::from_arg_matches(&matches)) else { return 0 };
+    arguments
+        .command
+        .begin()
+        .inspect_err(|failure| terminal::note(failure))
+        .map_or_else(|failure| failure.exit_code(), |()| 0)
+}
+
 /// A command that starts this program.
 fn relaunch() -> std::io::Result<std::process::Command> {
     let Some([program, words @ ..]) = RELAUNCH.get().map(Vec::as_slice) else {

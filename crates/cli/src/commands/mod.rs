@@ -86,6 +86,16 @@ impl Command {
         }
     }
 
+    /// See [`crate::begin`].
+    pub fn begin(self) -> Result<(), Failure> {
+        match self {
+            Command::Label(arguments) => run::begin(Goal::Label, arguments),
+            Command::Marginals(arguments) => run::begin(Goal::Marginals, arguments),
+            Command::Learn(arguments) => run::begin(Goal::Learn, arguments),
+            _ => Ok(()),
+        }
+    }
+
     pub fn run(self) -> Result<(), Failure> {
         let _reminder = self.waits_for().map(|what| Reminder::on_terminal(format!("waiting for {what}")));
         match self {

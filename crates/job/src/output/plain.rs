@@ -3,16 +3,24 @@
 use std::path::Path;
 
 use seamline_io::{Finished, OutputError};
-use seamline_publish::{AUXILIARY, Contents, Draft, Log, Metadata, Terms};
+use seamline_publish::{AUXILIARY, Contents, Draft, Log, Metadata, Position, Terms};
 use seamline_raster::{check_outside_other_maps, check_plain_occupant, real_name};
 
 /// The place of such a file that is no job's OUT.
-pub struct PlainFile(Draft);
+pub struct PlainFile(Draft, Position);
 
 impl PlainFile {
     /// Reads its log. From now on it replaces no file of a writer that begins later.
     pub fn begin(path: &Path) -> Result<PlainFile, OutputError> {
-        Ok(PlainFile(Draft::new(Log::read(path)?, Terms::default())))
+        let log = Log::read(path)?;
+        Ok(PlainFile(Draft::new(log.clone(), Terms::default()), log.position()))
+    }
+
+    /// The same for a writer that began at an earlier `time`, in milliseconds since 1970, when it had no such name yet.
+    pub fn begun_at(path: &Path, time: u64) -> Result<PlainFile, OutputError> {
+        let PlainFile(draft, _) = PlainFile::begin(path)?;
+        let seen = draft.log.position_at(time)?;
+        draft.check_in_time(seen).map(|()| PlainFile(draft, seen))
     }
 
     /// Makes sure that it may replace what is there, and takes its place in the order of writers.
@@ -20,12 +28,12 @@ impl PlainFile {
         self.0.terms.overwrite = overwrite;
         check_name(&self.0)?;
         self.0.check(&Metadata::new(), &|occupant| check_plain_occupant(&self.0, occupant))?;
-        self.0.claim(self.0.log.position())
+        self.0.claim(self.1)
     }
 
     /// Puts the file in place, with what its `.aux.xml` is to hold.
     pub fn publish(self, file: &Finished, sidecar: Option<&[u8]>) -> Result<(), OutputError> {
-        let PlainFile(draft) = &self;
+        let PlainFile(draft, _) = &self;
         let metadata = sidecar.map(|content| (AUXILIARY.into(), content.to_vec().into())).into_iter().collect();
         let commit = |contents| draft.commit(&Contents { metadata, ..contents }, &|it| check_plain_occupant(draft, it));
         draft.adopt(file).and_then(commit).map(drop).inspect_err(|_| draft.abandon())

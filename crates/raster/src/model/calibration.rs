@@ -6,8 +6,8 @@ use super::Scored;
 use super::network::Filter;
 
 /// A scale still fits while the square of the contrast is within this factor of its own. To keep it is like changing
-/// `--sharpness` by that factor at most.
-const DRIFT_MAX: f64 = 1.5;
+/// `--sharpness` by that factor at most. One noisy patch can come near it, and one more bit for each value exceeds it.
+const DRIFT_MAX: f64 = 3.5;
 
 /// The scales of contrast of one model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -55,6 +55,15 @@ def test_biases_raise_the_mean_iou_of_other_scenes_and_weights_without_them_stil
     assert biased > plain + 0.01
 
 
+def test_no_bias_overrules_the_network_on_unfamiliar_ground(weights, tmp_path):
+    logits, truth, image = scene(9)
+    logits[:], image[:] = [0.04, 0, 0], [250, 5, 250]
+    (tmp_path / "weights.json").write_text(json.dumps(weights))
+    model = write([(logits, truth, image)], tmp_path / "scene") / "00"
+    job = jobs.label(model, "--weights", tmp_path / "weights.json", "--trust-input")
+    assert job.done["unfamiliar"] == 1 and not job.labels.any()
+
+
 @pytest.mark.parametrize("options", [("--objective", "likelihood"), ("--class-weights", "1,2,1")])
 def test_there_are_no_biases_if_the_user_has_asked_for_another_measure(options, tmp_path):
     assert learn(tmp_path, *options)["gate"]["fallback"]["biases"] == []

@@ -12,4 +12,4 @@ To blank every pixel with a gap in any held map would be simpler. But ground tha
 
 **The test.** `tests/maps/test_clouds.py::test_the_map_of_change_has_no_data_where_it_would_rest_on_a_label_that_no_map_has`.
 
-**What it cost.** Nothing.
+**What it cost.** A map of change now always declares NaN for no data.

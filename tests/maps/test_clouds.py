@@ -99,3 +99,4 @@ def test_the_map_of_change_has_no_data_where_it_would_rest_on_a_label_that_no_ma
     expected[:, :20, :25], expected[:, 20:] = np.c_[1, 0, 1].T[..., None], np.c_[2, 1, 2].T[..., None]
     with rasterio.open("change.tif") as change:
         np.testing.assert_array_equal(change.read(), expected)
+        assert np.isnan(change.nodata)

@@ -5,6 +5,7 @@ use seamline_model::{Isa, Level, Needs, Rect, Side, math, vectorised};
 
 use crate::domain::{Domain, Logs, Odds};
 use crate::edge::KERNELS_MAX;
+use crate::pace::Pace;
 use crate::plan::{FAST_NATS_MAX, PARTS, Plan, STRIP, Settings};
 use crate::propagation::{Estimate, Propagation};
 use crate::reading::Reading;
@@ -127,11 +128,11 @@ impl Inference {
         Inference { stride, ..self }
     }
 
-    /// The same with momentum, which takes two more bytes of state for each score. It is for a model that stays as it
+    /// The same with the momentum of a pace, which takes two more bytes of state for each score. It is for a model that stays as it
     /// is, and rounds of enough passes to correct an overshoot.
-    pub fn with_momentum(mut self) -> Inference {
-        self.plan.has_momentum = !self.plan.is_chain;
-        self
+    pub(crate) fn at_pace(mut self, pace: Pace) -> Inference {
+        (self.plan.has_momentum, self.plan.momentum) = (!self.plan.is_chain, pace.momentum());
+        self.with_stride(if pace == Pace::Careful { 0.5 } else { STRIDE })
     }
 
     /// The most that a tile of this size needs, apart from its output and its caller's own memory.

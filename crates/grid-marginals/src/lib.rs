@@ -13,7 +13,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `marginals`, `config`, `policy`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
+//! | `marginals`, `config`, `policy`, `pace`, `output` | The [`Marginals`] job: when tiles sleep, how boldly they step, when it ends, what it gives |
 //! | `overlap`, `propagation` | The same job for warm Potts models: each tile once, with a margin, and pixels that sleep |
 //! | `part`, `fine` | What is read of the grid |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
@@ -36,6 +36,7 @@ mod inference;
 mod marginals;
 mod output;
 mod overlap;
+mod pace;
 mod part;
 mod plan;
 mod policy;

@@ -8,8 +8,9 @@ use seamline_model::{Grid, InputError, Isa, Needs, OFFSET_BITS, Record, Rect, Ro
 
 use crate::config::{MarginalsConfig, is_chain};
 use crate::output::{self, Planes};
+use crate::pace::Pace;
 use crate::part::Part;
-use crate::policy::{LAG, MarginalsPolicy, PartialSums};
+use crate::policy::{Directive, LAG, MarginalsPolicy, PartialSums};
 use crate::{Inference, ReadRow, Settings, Tile, Visit, fine};
 
 /// The passes that a tile makes between two looks at its neighbours.
@@ -63,7 +64,7 @@ impl Marginals {
         };
         let offset_unit = step / power_of_two(OFFSET_BITS as i32);
         let policy = MarginalsPolicy { config, tiling, is_exact: is_chain(shape), temperature, offset_unit };
-        let inference = Inference::new(settings, isa).with_momentum();
+        let inference = Inference::new(settings, isa).at_pace(Pace::default());
         Ok(Marginals { inference, grid, penalty, step: step as f32, has_holes: false, is_fine, policy })
     }
 
@@ -128,8 +129,8 @@ impl Marginals {
     }
 
     /// Whether the records of a round must carry beliefs.
-    pub(crate) fn is_wanted(&self, round: Round, directive: Round) -> bool {
-        round > 0 && [directive, self.policy.config.max_rounds].contains(&round)
+    pub(crate) fn is_wanted(&self, round: Round, directive: Directive) -> bool {
+        round > 0 && [directive.asked_round, self.policy.config.max_rounds].contains(&round)
     }
 
     /// How many passes should improve a tile's multipliers, given its last round.
@@ -202,7 +203,8 @@ impl Algorithm for Marginals {
         let visit = Visit { state: turn.packed_state, inbox, passes, statistics: false };
         let mut planes = is_wanted.then(|| Planes::new(rect, self.tiling().shape().labels, self.policy.config.top));
         let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));
-        let outcome = self.with_tile(&part, |tile, scores| self.inference.run(tile, visit, scores, &mut take));
+        let inference = self.inference.clone().at_pace(turn.directive.pace);
+        let outcome = self.with_tile(&part, |tile, scores| inference.run(tile, visit, scores, &mut take));
 
         let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
         // Nobody would read those of the last round.

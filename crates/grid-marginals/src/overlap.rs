@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::inference::{Given, Start};
 use crate::marginals::{Marginals, PASSES};
 use crate::output::Planes;
+use crate::pace::Pace;
 use crate::policy::{LAG, MarginalsPolicy, OVERLAP_ALLOWANCE, PartialSums};
 use crate::tile::Rim;
 use crate::{Shortlist, propagation};
@@ -113,12 +114,13 @@ impl Overlapping {
         }
     }
 
-    /// Moves the cavities of a seam 7/8 of the way to a neighbour's lists. All tiles do so at once, and would swing if
-    /// they went all the way.
-    fn adopt(&self, incoming: &mut [f32], lists: &[u8], floors: &[f32]) {
+    /// Moves the cavities of a seam 7/8 of the way to a neighbour's lists, or at a careful pace half of it. All tiles do
+    /// so at once, and would swing if they went all the way.
+    fn adopt(&self, incoming: &mut [f32], lists: &[u8], floors: &[f32], pace: Pace) {
+        let left = |ratio: f32| if pace == Pace::Careful { ratio.sqrt() } else { ratio.sqrt().sqrt().sqrt() };
         let edges = incoming.chunks_exact_mut(self.labels()).zip(Shortlist::all_in(lists, self.entries()));
         for ((cavity, list), floor) in edges.zip(floors) {
-            let step = |from: f32, to: f32| (to + floor) * ((from + floor) / (to + floor)).sqrt().sqrt().sqrt() - floor;
+            let step = |from: f32, to: f32| (to + floor) * left((from + floor) / (to + floor)) - floor;
             let listed: Vec<_> =
                 list.entries().map(|(label, to)| (label, step(cavity[usize::from(label)], to))).collect();
             cavity.iter_mut().for_each(|weight| *weight = weight.min(list.rest()));
@@ -229,7 +231,7 @@ impl Algorithm for Overlapping {
         };
         let input = job.check_unchanged(&part, (turn.round > 0).then_some(last.sums.input))?;
         for ((&side, border), assumed) in sides.iter().zip(&turn.inbox).zip(&last.seams).filter(|_| passes > 0) {
-            self.adopt(&mut incoming[side as usize], &border.0, &assumed.floors);
+            self.adopt(&mut incoming[side as usize], &border.0, &assumed.floors, turn.directive.pace);
         }
 
         let used = incoming.each_ref().map(|cavities| self.lists(cavities));
@@ -263,7 +265,7 @@ impl Algorithm for Overlapping {
             };
             let floors: Vec<Vec<f32>> =
                 sides.iter().map(|&side| (0..chains(rect, side)).map(|chain| floor(side, chain)).collect()).collect();
-            (job.inference.run_given(tile, given, scores, &mut take), floors)
+            (job.inference.clone().at_pace(turn.directive.pace).run_given(tile, given, scores, &mut take), floors)
         });
 
         let borders: Vec<Packed> = sides.iter().map(|&side| Packed(self.lists(&outgoing[side as usize]))).collect();

@@ -46,8 +46,9 @@ pub(crate) struct Plan {
     pub is_chain: bool,
     /// Whether states hold half floats.
     pub is_halved: bool,
-    /// Whether they hold speeds.
+    /// Whether they hold pushes, and the part of its last move that a multiplier is pushed on by.
     pub has_momentum: bool,
+    pub momentum: f32,
     /// The nats from 1 down to the knee of the seams' levels.
     pub knee_depth: f64,
     /// The exponent of a border's finest step.
@@ -70,6 +71,7 @@ impl Plan {
             is_chain,
             is_halved: tolerance >= half_precision && !is_chain,
             has_momentum: false,
+            momentum: 0.0,
             knee_depth: reach.max(math::ln(labels as f64)),
             finest: border::exponent(if is_chain { 1e-9 } else { tolerance.max(1e-12) / 16.0 }),
         }

@@ -2,13 +2,15 @@
 //!
 //! Beliefs are as large as the model, so records carry them only when asked: once the beliefs agree, in the last round
 //! allowed, and at rare checkpoints for those who fetch a running job. A job ends only with a round that has them all.
+//! If that round is far worse than an earlier such round, the earlier one is the result.
 
-use seamline_model::controller::{Assessment, Policy, Standing, Sum};
+use seamline_model::controller::{Assessment, Policy, Standing, Sum, Yardstick};
 use seamline_model::report::{Digest, Status};
 use seamline_model::{Round, Tiling};
 use serde::{Deserialize, Serialize};
 
 use crate::config::MarginalsConfig;
+use crate::pace::{Governor, Pace};
 
 /// Rounds from a decision to the tiles.
 pub(crate) const LAG: Round = 4;
@@ -81,12 +83,24 @@ impl Sum for PartialSums {
     }
 }
 
+/// What the tiles are told.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Directive {
+    /// The round whose records must carry beliefs.
+    pub asked_round: Round,
+    pub pace: Pace,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
     /// The least so far.
     bound: i128,
-    /// The last round that had all beliefs, and the last that they were asked for.
+    /// The last round that had all beliefs and was not far worse than the earlier such rounds, with its sums.
     best_round: Round,
+    best: PartialSums,
+    yardstick: Yardstick,
+    governor: Governor,
+    /// The last round that beliefs were asked for.
     asked_round: Round,
     /// The bound and the disagreement when each last made progress, and the last round in which one did.
     bound_mark: i128,
@@ -108,8 +122,7 @@ pub struct MarginalsPolicy {
 impl Policy for MarginalsPolicy {
     type Sums = PartialSums;
     type State = State;
-    /// The round whose records must carry beliefs.
-    type Directive = Round;
+    type Directive = Directive;
     type Report = Report;
     type Summary = Summary;
 
@@ -141,10 +154,15 @@ impl Policy for MarginalsPolicy {
         if is_propagating {
             state.progress_round = round;
         }
-        if !sums.lacks_beliefs {
-            state.best_round = round;
+        let (agrees, bound) = (disagreement <= self.config.tolerance && !is_propagating, sums.bound as f64 * UNIT);
+        let has_loops_through_seams = !self.is_exact && self.tiling.tiles() > 1;
+        if has_loops_through_seams && state.governor.observe(round, disagreement, bound, state.progress_round) {
+            (state.disagreement_mark, state.progress_round) = (disagreement, round);
         }
-        let agrees = disagreement <= self.config.tolerance && !is_propagating;
+        if !sums.lacks_beliefs && (round == 0 || state.yardstick.admits(disagreement, bound) || agrees || self.is_exact)
+        {
+            (state.best_round, state.best) = (round, *sums);
+        }
         Assessment {
             standing: if agrees { Standing::Converged } else { Standing::Open },
             stalls_at: Some(state.progress_round + PATIENCE),
@@ -153,12 +171,12 @@ impl Policy for MarginalsPolicy {
         }
     }
 
-    fn direct(&self, round: Round, state: &mut State, is_ending: bool) -> Round {
+    fn direct(&self, round: Round, state: &mut State, is_ending: bool) -> Directive {
         let due = round.saturating_add(LAG);
         if (is_ending && state.asked_round <= round) || due == self.config.max_rounds || CHECKPOINTS.contains(&due) {
             state.asked_round = due;
         }
-        state.asked_round
+        Directive { asked_round: state.asked_round, pace: state.governor.pace }
     }
 
     fn report(&self, sums: &PartialSums, state: &State) -> Report {
@@ -177,7 +195,7 @@ impl Policy for MarginalsPolicy {
     fn summarise(&self, _: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
         let passes = sums.pixel_passes as f64 / self.tiling.shape().pixels() as f64;
         let stats = Stats { cut_edges: self.tiling.cut_edges(), border_bytes: sums.border_bytes, passes };
-        Summary { report: self.report(sums, state), tile: self.tiling.edge(), stats }
+        Summary { report: self.report(&state.best, state), tile: self.tiling.edge(), stats }
     }
 }
 
@@ -206,4 +224,29 @@ struct Stats {
     cut_edges: u64,
     border_bytes: u64,
     passes: f64,
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_model::Shape;
+
+    use super::*;
+
+    #[test]
+    fn a_last_round_that_is_far_worse_than_an_earlier_one_is_not_the_result() {
+        let tiling = Tiling::new(Shape { height: 64, width: 64, labels: 3 }, 32).unwrap();
+        let config = MarginalsConfig::default();
+        let policy = MarginalsPolicy { config, tiling, is_exact: false, temperature: 1.0, offset_unit: 1.0 };
+        let mut state = State::default();
+        let mut best_after = |round, disagreement, nats: i128| {
+            let sums = PartialSums { disagreement, bound: nats << 40, ..PartialSums::default() };
+            let best = policy.assess(round, &sums, &mut state, &[]).best_round;
+            (best, policy.summarise(Some(Status::Stalled), &sums, &state).report.disagreement)
+        };
+        best_after(0, 0.001_1, 200);
+        assert_eq!(best_after(16, 0.01, 100), (16, 0.01));
+        assert_eq!(best_after(64, 0.2, 99), (64, 0.2));
+        assert_eq!(best_after(70, 0.9, 150), (64, 0.2));
+        assert_eq!(best_after(80, 0.015, 101), (80, 0.015));
+    }
 }

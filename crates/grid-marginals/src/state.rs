@@ -4,10 +4,10 @@
 //! little agreement, and they are kept as half floats unless the tolerance is too tight for that.
 //!
 //! Where edges are strong, multipliers have many nats to go, at a speed that falls as the disagreement does. With
-//! momentum a state also has each one's *speed*, how far it went in the last round, and a round starts most of that
-//! further on.
+//! momentum a state also has each one's *push*, a [part](crate::pace) of how far it went in the last round, and a round
+//! starts that much further on. The push also makes up for the rounding, which would otherwise swallow small moves.
 //!
-//! The bytes are the reach, each seam's two sets of levels, the multipliers, and the speeds.
+//! The bytes are the reach, each seam's two sets of levels, the multipliers, and the pushes.
 
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut, pod_read_unaligned};
 use bytes::Bytes;
@@ -18,18 +18,17 @@ use crate::seam::Seam;
 use crate::subproblem::Subproblem;
 use crate::vector::{Real, flat, flat_mut};
 
-/// The part of its speed by which a multiplier goes on, and the most nats that a speed can be.
-const MOMENTUM: f32 = 0.85;
+/// The most nats of a multiplier's move that count.
 const SPEED_MAX: f32 = 1.0;
 
 /// The upper half of an `f32`.
-type Speed = [u8; 2];
+type Push = [u8; 2];
 
 /// The most bytes in a state.
 pub(crate) fn bytes_max(plan: &Plan, pixels: usize, cut_edges: usize) -> usize {
-    let (labels, speed) = (plan.settings.labels, if plan.has_momentum { size_of::<Speed>() } else { 0 });
+    let (labels, push) = (plan.settings.labels, if plan.has_momentum { size_of::<Push>() } else { 0 });
     let levels = 2 * cut_edges * labels.next_multiple_of(plan.lanes()) * plan.float_bytes();
-    size_of::<f32>() + levels + pixels * labels * (multiplier_bytes(plan) + speed)
+    size_of::<f32>() + levels + pixels * labels * (multiplier_bytes(plan) + push)
 }
 
 fn multiplier_bytes(plan: &Plan) -> usize {
@@ -42,7 +41,7 @@ pub(crate) struct Kept<'a> {
     /// The [reach](crate::Tile::reach) that the multipliers were found under.
     pub reach: f32,
     multipliers: &'a [u8],
-    speeds: &'a [Speed],
+    pushes: &'a [Push],
     /// Whether the multipliers came from elsewhere, so that how far they are from 1 is no speed.
     is_given: bool,
 }
@@ -68,17 +67,16 @@ impl<'a> Kept<'a> {
             rest = &rest[bytes.len()..];
         }
         let (plan, labels) = (subproblem.plan, subproblem.plan.settings.labels);
-        let (multipliers, speeds) = rest.split_at(subproblem.tile.pixels() * labels * multiplier_bytes(plan));
+        let (multipliers, pushes) = rest.split_at(subproblem.tile.pixels() * labels * multiplier_bytes(plan));
         let kept =
-            Kept { reach: f32::from_le_bytes(*reach), multipliers, speeds: speeds.as_chunks().0, is_given: false };
+            Kept { reach: f32::from_le_bytes(*reach), multipliers, pushes: pushes.as_chunks().0, is_given: false };
         for (pixel, multipliers) in subproblem.multipliers().enumerate() {
             multipliers[multipliers.len() - 1] = D::all(D::ONE);
             let multipliers = &mut flat_mut(multipliers)[..labels];
             kept.read::<D>(plan, pixel, multipliers);
             if plan.has_momentum && passes > 0 {
-                for (multiplier, &speed) in multipliers.iter_mut().zip(&kept.speeds[pixel * labels..]) {
-                    let speed = f32::from_bits(u32::from(u16::from_le_bytes(speed)) << 16);
-                    *multiplier = D::push(*multiplier, MOMENTUM * speed);
+                for (multiplier, &push) in multipliers.iter_mut().zip(&kept.pushes[pixel * labels..]) {
+                    *multiplier = D::push(*multiplier, f32::from_bits(u32::from(u16::from_le_bytes(push)) << 16));
                 }
             }
         }
@@ -112,18 +110,20 @@ impl<'a> Kept<'a> {
             }
             bytes.extend_from_slice(if plan.is_halved { cast_slice(&halves) } else { cast_slice(multipliers) });
         }
-        let (mut before, mut speeds) = (vec![Real::of(D::ONE); labels], vec![Speed::default(); labels]);
+        let (mut before, mut pushes) = (vec![Real::of(D::ONE); labels], vec![Push::default(); labels]);
         for (pixel, multipliers) in subproblem.multipliers().enumerate().take_while(|_| plan.has_momentum) {
             if !self.multipliers.is_empty() {
                 self.read::<D>(plan, pixel, &mut before);
             } else if self.is_given {
                 before.copy_from_slice(&flat(multipliers)[..labels]);
             }
-            for ((speed, &now), &before) in speeds.iter_mut().zip(flat(multipliers)).zip(&before) {
+            for ((push, &now), &before) in pushes.iter_mut().zip(flat(multipliers)).zip(&before) {
                 let moved = D::moved(before, now).clamp(-SPEED_MAX, SPEED_MAX);
-                *speed = ((moved.to_bits() >> 16) as u16).to_le_bytes();
+                let lost = if plan.is_halved { D::moved(D::restore(D::halve(now, reach), reach), now) } else { 0.0 };
+                let nats = plan.momentum * moved + (1.0 - plan.momentum) * lost.clamp(-SPEED_MAX, SPEED_MAX);
+                *push = ((nats.to_bits() >> 16) as u16).to_le_bytes();
             }
-            bytes.extend_from_slice(speeds.as_flattened());
+            bytes.extend_from_slice(pushes.as_flattened());
         }
         bytes.into()
     }

@@ -6,7 +6,7 @@
 //! Weights that correct a network are blended with its own scores, and their edges with weak ones, by the [trust](crate::gate):
 //!
 //! ```text
-//! model = fallback + trust * (gain * learned - fallback) + biases * (1 + trust) / 2
+//! model = fallback + trust * (gain * learned - fallback + biases)
 //! ```
 
 use std::sync::Arc;
@@ -316,7 +316,7 @@ fn add_biases(
     let learned = || (0..biases.len()).filter(|&label| is_learned[label]);
     let (mut shares, mut before, mut after) = ([0.0; AREA], [f32::MIN; AREA], [f32::MIN; AREA]);
     for i in 0..AREA {
-        shares[i] = if valid[i] { 0.5 + f32::from(trust[i]) / 510.0 } else { 0.0 };
+        shares[i] = if valid[i] { f32::from(trust[i]) / 255.0 } else { 0.0 };
     }
     for label in learned() {
         raise(&mut before, &scores[label]);

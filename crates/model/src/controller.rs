@@ -9,8 +9,8 @@
 //! | `Unsolved` | When it runs out of either, as a failure |
 //! | `Failed` | At once, as a failure |
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, Codec};
 use crate::report::{Event, Failure, Status};
@@ -82,6 +82,32 @@ pub enum Standing {
     Unsolved(Failure),
     /// There never will be one.
     Failed(Failure),
+}
+
+/// Tells whether a round of marginals is far worse than the earlier ones.
+///
+/// A disagreement alone cannot: it also rises when evidence arrives from afar. But then the bound falls.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Yardstick {
+    /// The least disagreement and the least bound so far.
+    least: Option<(f64, f64)>,
+}
+
+impl Yardstick {
+    /// Takes a round's own disagreement and bound, and says whether it is about as good as the earlier ones, or better.
+    pub fn admits(&mut self, disagreement: f64, bound: f64) -> bool {
+        /// A round that has not lowered the bound is far worse if its disagreement is so many times the least.
+        const SETBACK: f64 = 2.0;
+        let (least_disagreement, least_bound) = self.least.unwrap_or((disagreement, bound));
+        self.least = Some((least_disagreement.min(disagreement), least_bound.min(bound)));
+        disagreement <= SETBACK * least_disagreement || bound <= least_bound
+    }
+
+    /// Whether a disagreement is so large that no fall of the bound explains it. That may come from another part of the model.
+    pub fn is_far_exceeded_by(&self, disagreement: f64) -> bool {
+        const SURGE: f64 = 8.0;
+        self.least.is_some_and(|(least, _)| disagreement > SURGE * least)
+    }
 }
 
 /// Checks the two settings that end every job.

@@ -488,9 +488,8 @@ impl About {
         let contrast =
             self.map.reading.get(map::GUIDE_MEAN_SQUARE).map(|it| (map::GUIDE_MEAN_SQUARE.into(), it.clone()));
         let absent = self.survey().ok().filter(|survey| survey.scores.is_none()).map(|survey| {
-            let (plan, codes) = (survey.plan(), survey.legend.code_table());
-            let classes = (0..=u8::MAX).zip(&plan.class_pixels).take(plan.labels());
-            Vec::from_iter(classes.filter(|(_, pixels)| **pixels == 0).map(|(class, _)| codes.code(class).into()))
+            let codes = survey.legend.code_table();
+            Vec::from_iter(survey.plan().absent_classes().map(|class| codes.code(class).into()))
         });
         let absent: Option<Vec<u32>> = match &self.form {
             Form::AnnotatedGraph(survey) => {

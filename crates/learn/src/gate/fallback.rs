@@ -14,7 +14,7 @@ pub struct Fallback {
     pub gain: f32,
     /// As those of [`Weights`](crate::Weights).
     pub strengths: Vec<f32>,
-    /// The nats that each class gets after blending, or none. Only half of them count where the trust is 0.
+    /// The nats that each class gets after blending, or none. They count in proportion to the trust.
     #[serde(default)]
     pub biases: Vec<f32>,
 }

@@ -101,6 +101,8 @@ impl Product {
         match self.content {
             Content::Labels(classes) if classes > NO_CLASS.into() => None,
             Content::Labels(_) => self.has_holes.then_some(if self.has_wide_codes() { "65535" } else { "255" }),
+            // A held map may lack labels that its series has.
+            Content::Change => Some("nan"),
             _ => self.has_holes.then_some("nan"),
         }
     }

@@ -1,19 +1,23 @@
 //! What a round of marginals adds up to, and what is reported of it.
 //!
 //! A job has converged when no two neighbouring beliefs differ by more than the tolerance in any label, and the bound
-//! has come to rest.
+//! has come to rest. The result of any other is its last round that was not far worse than the earlier ones.
 
 use seamline_model::Round;
-use seamline_model::controller::{Assessment, Policy, Standing, Sum};
+use seamline_model::controller::{Assessment, Policy, Standing, Sum, Yardstick};
 use seamline_model::graph::{Lift, SPAN_MAX, Score};
 use seamline_model::report::{Digest, Failure, Status};
 use serde::{Deserialize, Serialize};
 
 use super::MarginalsConfig;
+use super::pace::Governor;
 use crate::scores::{ERROR, clamped, is_forbidden};
 
 /// A job has stalled when the disagreement has not fallen by a tenth in so many rounds.
 const PATIENCE: Round = 200;
+
+/// Rounding may raise a bound that is at rest by so many nats.
+const RISE_MAX: f64 = 1e-3;
 
 /// Beyond so many nats a variable, beliefs may agree with each other and still be far from the true marginals.
 const LOOSENESS_MAX: f64 = 0.02;
@@ -97,6 +101,11 @@ pub struct State {
     /// The disagreement when it last made progress, and that round.
     disagreement_mark: f64,
     progress_round: Round,
+    /// The round whose beliefs are the result so far, and its sums.
+    best_round: Round,
+    best: PartialSums,
+    yardstick: Yardstick,
+    governor: Governor,
 }
 
 pub struct MarginalsPolicy {
@@ -112,11 +121,12 @@ pub struct MarginalsPolicy {
 impl Policy for MarginalsPolicy {
     type Sums = PartialSums;
     type State = State;
-    type Directive = ();
+    /// How often short steps are halved.
+    type Directive = u32;
     type Report = Report;
     type Summary = Summary;
 
-    /// Nothing is ever directed, so this only limits how far tiles run ahead.
+    /// Little is ever directed, so this mostly limits how far tiles run ahead.
     fn lag(&self) -> Round {
         if self.tiles == 1 { 1 } else { 8 }
     }
@@ -149,23 +159,34 @@ impl Policy for MarginalsPolicy {
             let failure = Failure { status: "no_labeling", reason: TOO_DEEP.into() };
             return Assessment { standing: Standing::Failed(failure), ..Assessment::default() };
         }
-        if round == 1 || sums.disagreement < 0.9 * state.disagreement_mark {
+        let has_slowed = sums.links > 0 && !self.has_counts && state.governor.observe(round, sums.disagreement);
+        if round == 1 || has_slowed || sums.disagreement < 0.9 * state.disagreement_mark {
             state.disagreement_mark = sums.disagreement;
             state.progress_round = round;
         }
         // Copies hear of their final weights in round 2.
         let agrees = sums.disagreement <= self.config.tolerance && (round >= 2 || sums.links == 0);
         // Labels that nobody believes in can still hold the bound up.
-        let is_at_rest = fall <= self.config.tolerance * (1.0 + bound.abs() / 100.0);
+        let slack = self.config.tolerance * (1.0 + bound.abs() / 100.0);
+        // Tiles that swing can all believe in one label for a while. They agree then, but their bound is far from its least.
+        let excess = bound - state.log_z_bound.unwrap_or(bound);
+        let is_swinging = sums.links > 0 && (-fall > slack.max(RISE_MAX) || excess > 50.0 * slack.max(RISE_MAX));
+        let is_at_rest = fall <= slack && !is_swinging;
+        // Until copies have their final weights, a round's figures are not those of the same relaxation.
+        if round < 2 || state.yardstick.admits(sums.disagreement, bound) || (agrees && is_at_rest) {
+            (state.best_round, state.best) = (round, *sums);
+        }
         Assessment {
             standing: if agrees && is_at_rest { Standing::Converged } else { Standing::Open },
             stalls_at: Some(state.progress_round.saturating_add(self.config.patience.unwrap_or(PATIENCE))),
-            best_round: round,
+            best_round: state.best_round,
             lacks_outputs: false,
         }
     }
 
-    fn direct(&self, _: Round, _: &mut State, _: bool) {}
+    fn direct(&self, _: Round, state: &mut State, _: bool) -> u32 {
+        state.governor.halvings
+    }
 
     fn report(&self, sums: &PartialSums, state: &State) -> Report {
         let log_z_bound = state.log_z_bound.map(|bound| self.lift.undo(bound, self.config.temperature));
@@ -174,6 +195,10 @@ impl Policy for MarginalsPolicy {
 
     fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
         let is_slow = status.is_some_and(|status| status != Status::Converged);
+        let (stats, sums) = (
+            Stats { cut_edges: sums.cut_regions, border_bytes: sums.border_bytes, links: sums.links },
+            if status.is_some() { &state.best } else { sums },
+        );
         let warnings =
             [(sums.summed_looseness > LOOSENESS_MAX, SUMMED_WARNING), (sums.looseness > LOOSENESS_MAX, LOOSE_WARNING)];
         Summary {
@@ -181,7 +206,7 @@ impl Policy for MarginalsPolicy {
             hint: (is_slow && sums.links > 0).then_some(SEAMS_HINT),
             looseness: (!self.has_counts).then_some(sums.looseness),
             warning: warnings.into_iter().find(|&(applies, _)| applies).map(|(_, warning)| warning),
-            stats: Stats { cut_edges: sums.cut_regions, border_bytes: sums.border_bytes, links: sums.links },
+            stats,
         }
     }
 }
@@ -211,4 +236,25 @@ struct Stats {
     cut_edges: u64,
     border_bytes: u64,
     links: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_round_that_is_far_worse_than_an_earlier_one_is_not_the_result() {
+        let (config, lift) = (MarginalsConfig::default(), Lift::default());
+        let policy = MarginalsPolicy { config, temperature: 1.0, tiles: 4, has_counts: false, lift };
+        let mut state = State::default();
+        let mut best_after = |round, disagreement, dual| {
+            let sums = PartialSums { disagreement, dual, links: 1, ..PartialSums::default() };
+            let best = policy.assess(round, &sums, &mut state, &[]).best_round;
+            (best, policy.summarise(Some(Status::Stalled), &sums, &state).report.disagreement)
+        };
+        assert_eq!(best_after(2, 0.01, 100), (2, 0.01));
+        assert_eq!(best_after(3, 0.2, 99), (3, 0.2));
+        assert_eq!(best_after(4, 0.9, 150), (3, 0.2));
+        assert_eq!(best_after(5, 0.015, 101), (5, 0.015));
+    }
 }

@@ -8,10 +8,8 @@ use seamline_model::Round;
 use seamline_model::controller::Yardstick;
 use serde::{Deserialize, Serialize};
 
-use crate::policy::LAG;
-
-/// The rounds after a change of pace in which the swing that it is to end may still grow.
-const SETTLING: Round = LAG + 12;
+/// The rounds in which a change of pace reaches the tiles, and the swing that it is to end may still grow.
+const SETTLING: Round = 16;
 
 /// A pace with momentum is given up after so many rounds without progress.
 const PATIENCE: Round = 30;

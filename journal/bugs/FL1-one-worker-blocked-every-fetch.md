@@ -8,6 +8,10 @@
 
 **The fix.** A failed reading refuses those who wait for it, and a refusal cancels the promise. A node whose last read has failed promises nothing.
 
+That first fix was not enough. With two sick workers, all three sources could be sick: the asker itself is one of them. The test had passed that case only by the luck of which hosts its clients drew. So a node that has long been unable to use the store now asks a core node first.
+
 **The test.** The simulator's `outages::a_result_is_fetched_although_workers_cannot_read_the_store`.
 
-**What it cost.** One more small message for each failed reading.
+**What it cost.** One more small message for each failed reading. If all workers lose the store, the core nodes do all the reading.
+
+**What is left.** The leader may still order a sick worker to fold a log, and waits 8 s before it asks another.

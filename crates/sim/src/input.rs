@@ -143,6 +143,7 @@ impl Source {
 #[derive(Default)]
 pub struct Mount {
     broken: AtomicBool,
+    deadly: AtomicBool,
     /// What opening any program gives on this machine, if not the program.
     pub refusal: Mutex<Option<InputError>>,
     spent: AtomicU64,
@@ -157,6 +158,12 @@ impl Mount {
     /// Makes every input unreadable from this machine, or readable again.
     pub fn set_broken(&self, broken: bool) {
         self.broken.store(broken, Relaxed);
+    }
+
+    /// Has this machine kill every process that solves a tile, or no longer.
+    #[cfg(test)]
+    pub fn set_deadly(&self, deadly: bool) {
+        self.deadly.store(deadly, Relaxed);
     }
 
     /// The cost of what the machine has computed since the last call.
@@ -221,7 +228,7 @@ impl seamline_model::Wrapper for Opened {
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         assert!(!self.source.bites(Venom::PanicInAdvance, turn.tile, turn.round), "planted poison");
-        if self.source.bites(Venom::Abort, turn.tile, turn.round) {
+        if self.source.bites(Venom::Abort, turn.tile, turn.round) || self.mount.deadly.load(Relaxed) {
             // This is what a node learns of the death.
             return Err(InputError::Deadly(format!("tile {} kills the process that runs it", turn.tile.0)));
         }

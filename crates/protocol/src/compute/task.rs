@@ -137,7 +137,7 @@ impl seamline_model::Wrapper for Watched<'_> {
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let step = self.on(turn.tile, || self.program.advance(turn));
-        if let Err(InputError::Unreadable(_)) = step {
+        if let Err(InputError::Unreadable(_) | InputError::Deadly(_)) = step {
             self.failed_turn.get_or_init(|| turn.into());
         }
         step

@@ -25,6 +25,7 @@ pub mod plan;
 pub mod result;
 pub mod room;
 pub mod rounds;
+pub mod spending;
 pub mod state;
 pub mod tree;
 pub mod view;

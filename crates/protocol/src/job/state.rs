@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::rounds::Summary;
 use crate::api::{JobId, Publication, Recomputed, Sharing, Source};
 use crate::codec::hash64;
+use crate::job::spending::Spending;
 
 /// Whether a job has ended, and how. See [`Outcome::may_become`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -112,6 +113,9 @@ pub struct State {
     /// The time from its submission until it and its publication had ended. A recovery keeps it, unlike `ended_at`.
     #[serde(default)]
     pub lasted: Option<Duration>,
+    /// All that it had used at some moment within a round. A round may outlast many leaders.
+    #[serde(default)]
+    pub spent: Spending,
 }
 
 impl State {

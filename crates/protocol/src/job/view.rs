@@ -275,6 +275,13 @@ impl View {
         last_runner.into_iter().chain(able).nth(passed_over).map(|member| &member.profile.address)
     }
 
+    /// A core node other than `me`, drawn by lot for a shard.
+    pub fn core_reader(&self, id: ShardId, me: &Address) -> Option<&Address> {
+        let core = self.members.iter().filter(|member| member.up && member.profile.role.is_core());
+        let others: Vec<&Address> = core.map(|member| &member.profile.address).filter(|&other| other != me).collect();
+        others.get((mix(id.run.job.0, id.shard.into()) as usize).checked_rem(others.len())?).copied()
+    }
+
     /// A shard's replicas, `me` first if it is one, and those that stutter last.
     pub fn replicas(&self, id: ShardId, me: &Address) -> Vec<&Address> {
         let mut replicas: Vec<_> = self.replica_members(id).collect();

@@ -73,6 +73,8 @@ pub struct Store {
     /// What each job has taken on this node since the leader was last told.
     pub consumption: BTreeMap<JobId, Consumption>,
     pub arbiter_pace: ArbiterPace,
+    /// It is probed as if it had failed, since something else has that may be its fault.
+    is_suspected: bool,
     /// `None` while a probe is under way.
     next_probe: Option<Duration>,
 }
@@ -149,9 +151,22 @@ impl Store {
 
     /// Why the node cannot use its store, if it never could or has long been unable to.
     pub fn trouble(&self, config: &Config, now: Duration) -> Option<String> {
-        let (since, error) = self.last_error()?;
-        (self.id.is_none() || now > *since + 3 * config.failure_timeout)
-            .then(|| format!("the store {} fails: {error}", config.store.as_deref().unwrap_or_default()))
+        let (since, _) = self.last_error()?;
+        self.failure(config).filter(|_| self.id.is_none() || now > *since + 3 * config.failure_timeout)
+    }
+
+    /// The same, however briefly it has been so.
+    pub fn failure(&self, config: &Config) -> Option<String> {
+        let (_, error) = self.last_error()?;
+        Some(format!("the store {} fails: {error}", config.store.as_deref().unwrap_or_default()))
+    }
+
+    /// While the store is suspected, it is probed although no request has failed.
+    pub fn suspect(&mut self, is_suspected: bool) {
+        if is_suspected && !self.is_suspected {
+            self.next_probe = self.next_probe.map(|_| Duration::ZERO);
+        }
+        self.is_suspected = is_suspected;
     }
 
     /// Why the node can do nothing for a job, if its store is the reason.
@@ -176,7 +191,7 @@ impl Store {
         for purpose in overdue.map(give_up).collect::<Vec<_>>() {
             self.fail(config, now, purpose, "it does not answer".into());
         }
-        if self.id.is_none() || self.last_error().is_some() {
+        if self.id.is_none() || self.last_error().is_some() || self.is_suspected {
             if self.next_probe.take_if(|due| *due <= now).is_some() {
                 self.writes.push_front((Purpose::ReadId, StoreOp::Get(ID.into(), None)));
             }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_model::{InputError, Round, TileId};
+use seamline_model::{InputError, OwnedTurn, Round, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{
@@ -123,6 +123,10 @@ pub enum Message {
     Loan(RunId, Option<Loan>),
     /// With the time that it took.
     Repayment(Repayment, Duration),
+
+    /// A paused job kills the sender's processes, in this turn or else when it is opened. Try that, and tell the leader
+    /// if it does the same to yours.
+    TryInput(RunId, Option<(Shard, Box<OwnedTurn>)>),
 
     /// Keep this blob, and say so once it is on disk. The number tells this request from any other.
     KeepBlob(BlobId, Bytes, Uploader, u64),
@@ -376,6 +380,8 @@ pub struct Overflow {
     pub reason: String,
     /// Tiles that do not fit in memory are among what fills the disk, or has found no room on it.
     pub has_spills: bool,
+    /// If only such tiles have lacked room: how many of the job's shards the node should run at most. It is fit for all else.
+    pub shards_max: Option<u64>,
 }
 
 /// What a node has on disk of one shard.
@@ -414,6 +420,8 @@ pub struct Load {
     pub is_loading: bool,
     /// The shards that will wait longest for their turn in it, each with its part of that time, the last last.
     pub unbegun: Vec<(Shard, Duration)>,
+    /// The time that it has spent on rounds that its shards have not sealed. Another runner might spend that again.
+    pub unsaved_work: Duration,
     /// The time that a whole round has lately taken.
     pub pace: Duration,
     /// The time for one tile that is awake, if known.
@@ -515,6 +523,7 @@ pub enum Subject {
     Borders(SeamRound),
     Log(LogRequest),
     Loan(ShardId, Round, u32),
+    TryInput(RunId),
     CopyResults(RunId),
     Result(ShardId),
     KeepBlob(BlobId),
@@ -583,6 +592,7 @@ impl Message {
             Message::Log(answer) => Subject::Log(answer.request),
             Message::Loan(_, Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
             Message::Repayment(paid, _) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
+            Message::TryInput(run, _) => Subject::TryInput(*run),
             Message::CopyResults(run, _) => Subject::CopyResults(*run),
             Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
@@ -606,6 +616,7 @@ impl Message {
             Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
             Message::Loan(_, Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }, _) => *of,
             Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),
+            Message::TryInput(run, _) => return Some(run.job),
             Message::Subtotal(sums) => return Some(sums.run.job),
             Message::Decision(body, _) => return Some(body.run.job),
             Message::Parcel(.., delta) => return Some(delta.job),

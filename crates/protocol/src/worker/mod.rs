@@ -35,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::{Program, Round};
+use seamline_model::{InputError, Program, Round};
 
 use helper::Helper;
 use run::Run;
@@ -47,6 +47,7 @@ use turns::Turns;
 
 use crate::api::{Address, JobId};
 use crate::compute::hints::Hints;
+use crate::compute::shard::Index;
 use crate::compute::task::{Finished, Outcome};
 use crate::job::entry::{Border, Draft, Entry};
 use crate::job::ledger::{Header, Ledger};
@@ -64,13 +65,15 @@ struct RunningTask {
     started: Duration,
     expected: Duration,
     is_replay: bool,
+    /// The tiles that it advances, if it does.
+    tiles: Vec<Index>,
 }
 
 impl RunningTask {
     /// Its job, unless that is one of our runners'.
     fn foreign_job(&self) -> Option<&Arc<Header>> {
         match &self.owner {
-            Owner::Retry(header, _) | Owner::Lender(_, header) => Some(header),
+            Owner::Retry(header, _) | Owner::Trial(header) | Owner::Lender(_, header) => Some(header),
             Owner::Runner(_) => None,
         }
     }
@@ -82,6 +85,8 @@ enum Owner {
     Lender(Address, Arc<Header>),
     /// Nobody wants the result. The task shows whether this program can read a job's input.
     Retry(Arc<Header>, Arc<dyn Program>),
+    /// Nor of this one. It shows whether a turn that kills another node's processes does the same here.
+    Trial(Arc<Header>),
 }
 
 #[derive(Default)]
@@ -105,8 +110,8 @@ pub struct Worker {
     flood_bytes: u64,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
-    /// A spill that the disk had no room for: its job, and its length.
-    pub refused_spill: Option<(JobId, u64)>,
+    /// A spill that the disk had no room for: its job, its length, and how many of the job's shards the node ran.
+    pub refused_spill: Option<(JobId, u64, u64)>,
     /// When a task last finished, and the time of each job's tasks since the leader was last told.
     pub last_task: Duration,
     pub core_time: BTreeMap<JobId, Duration>,
@@ -224,7 +229,7 @@ impl Worker {
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
-        let Some(RunningTask { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
+        let Some(RunningTask { of, owner, started, tiles, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
         self.last_task = cx.now;
         *self.core_time.entry(of.run.job).or_default() += took;
@@ -242,8 +247,10 @@ impl Worker {
                 self.promises.renew(cx, of.run.job, &lender);
                 return self.helper.repay(cx, &lender, paid, took);
             }
-            (Owner::Lender(..), Err(error)) => return programs.fail(cx, of.run.job, error, failed_turn),
-            (Owner::Lender(..), Ok(_)) => return,
+            (Owner::Lender(..) | Owner::Trial(_), Err(error)) => {
+                return programs.fail(cx, of.run.job, error, failed_turn);
+            }
+            (Owner::Lender(..) | Owner::Trial(_), Ok(_)) => return,
             (Owner::Runner(life), outcome) => (life, outcome),
         };
         let Some(run) = self.runs.get_mut(&of.run.job).filter(|run| run.id == of.run) else { return };
@@ -257,6 +264,11 @@ impl Worker {
         match outcome {
             _ if run.runner(of.shard).is_none_or(|runner| runner.life != life) => {}
             Ok(outcome) => run.with(of.shard, |runner| runner.finish(cx, world, outcome, took)).unwrap_or_default(),
+            // The task had copies, so the shard keeps what it has done. The leader decides whether it stays here.
+            Err(error @ InputError::Unreadable(_)) if !tiles.is_empty() => {
+                programs.fail(cx, of.run.job, error, failed_turn);
+                run.with(of.shard, |runner| runner.take_back(tiles));
+            }
             Err(error) => {
                 programs.fail(cx, of.run.job, error, failed_turn);
                 run.start(cx, world, of.shard);

@@ -450,6 +450,7 @@ impl Run {
             load.is_starting |= runner.is_starting(frontier);
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
+            load.unsaved_work += runner.unsaved_work() / threads;
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
             let steady_pace = runner.pace().filter(|_| runner.is_steady());
             load.spare.extend(steady_pace.map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay() }));

@@ -168,17 +168,21 @@ impl Worker {
         }
     }
 
-    /// Repeats a turn that could not read its input, if there is a thread and memory for it as for a loan.
+    /// Repeats a turn that has failed here or on another node, if there is a thread and memory for it as for a loan.
     fn retry_failed_turn(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) -> Option<()> {
         let free = cx.job_memory().saturating_sub(self.bytes());
-        let mut headers = programs.untried().filter_map(|job| Some((job, world.ledger(job)?.header.clone()?)));
+        let jobs = programs.untried().chain(programs.on_trial());
+        let mut headers = jobs.filter_map(|job| Some((job, world.ledger(job)?.header.clone()?)));
         let (job, header) = headers.find(|(_, header)| header.plan.task_memory() <= free)?;
         drop(headers);
         if self.tasks.len() + self.moving.len() >= self.budget(cx).threads_max {
             return None;
         }
-        let (program, (of, turn)) = programs.take_untried(job)?;
-        self.start(cx, of, Owner::Retry(header, program.clone()), program, Work::Retry(of.shard, turn), Duration::ZERO);
+        let (owner, (program, (of, turn))) = match programs.take_untried(job) {
+            Some(retry) => (Owner::Retry(header, retry.0.clone()), retry),
+            None => (Owner::Trial(header), programs.begin_trial(job)?),
+        };
+        self.start(cx, of, owner, program, Work::Retry(of.shard, turn), Duration::ZERO);
         Some(())
     }
 
@@ -293,7 +297,11 @@ impl Worker {
     ) {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
-        self.tasks.insert(id, RunningTask { of, owner, started: cx.now, expected, is_replay });
+        let tiles = match &work {
+            Work::Advance { loan, .. } => loan.tiles.iter().map(|(due, _)| due.index).collect(),
+            _ => Vec::new(),
+        };
+        self.tasks.insert(id, RunningTask { of, owner, started: cx.now, expected, is_replay, tiles });
         let hints = self.hints_for(cx, of.run.job, &work);
         cx.outputs.push_back(Output::Run(Task { id, program, work, cache_bytes: self.cache_bytes, hints }));
     }

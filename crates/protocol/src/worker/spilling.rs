@@ -59,7 +59,7 @@ impl Worker {
         };
         let Some((bytes, of, what)) = choice else { return false };
         if bytes > disk_left {
-            self.refused_spill = Some((of.run.job, bytes));
+            self.refused_spill = Some((of.run.job, bytes, self.runs[&of.run.job].shard_count()));
             return true;
         }
         let op = self.with(of, |runner| match what {

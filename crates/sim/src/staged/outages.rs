@@ -92,10 +92,57 @@ fn a_fleet_that_returns_from_an_outage_one_by_one_is_soon_all_at_work() -> Resul
     Ok(())
 }
 
-/// The keys of one worker expire, or those of two, once no node has the outputs in memory any more.
+/// Each host has two shards, and is in the middle of the second.
+#[test]
+fn an_outage_discards_no_finished_tiles() -> Result<(), Violation> {
+    for store in [None, Some(Outage::Down)] {
+        let (mut world, solved) = busy_fleet(96);
+        world.run_until(|_| solved.load(Ordering::Relaxed) > TILES * 3 / 4)?;
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+        world.cluster.bucket.outage = store;
+        world.run_for(45)?;
+        assert!(!world.known[0].pauses.is_empty());
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(false));
+        world.cluster.bucket.outage = None;
+        seconds_at_the_end(&mut world)?;
+        assert!(solved.load(Ordering::Relaxed) <= TILES * 102 / 100, "with {store:?}: {solved:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn hosts_that_cannot_read_for_good_soon_lose_their_work_to_those_that_can() -> Result<(), Violation> {
+    for (sick, seconds_max) in [(1, 125), (HOSTS * 2 / 3, 240)] {
+        let (mut world, solved) = busy_fleet(96);
+        world.run_until(|_| solved.load(Ordering::Relaxed) > TILES * 3 / 4)?;
+        world.cluster.hosts[HOSTS - sick..].iter().for_each(|host| host.mount.set_broken(true));
+        let seconds = seconds_at_the_end(&mut world)?;
+        println!("{seconds} s with {sick} sick hosts");
+        assert!(seconds <= seconds_max);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_time_spent_under_earlier_leaders_is_counted() -> Result<(), Violation> {
+    for is_power_cut in [false, true] {
+        let (mut world, solved) = busy_fleet(512);
+        world.run_until(|_| solved.load(Ordering::Relaxed) > TILES * 3 / 4)?;
+        for host in if is_power_cut { 0..HOSTS } else { world.leader()..world.leader() + 1 } {
+            world.cut_power(host, 5 * SECOND)?;
+        }
+        seconds_at_the_end(&mut world)?;
+        let node = &world.cluster.hosts[world.leader()].process.as_ref().expect("it leads").node;
+        let (counted, solved) = (node.confirmed()[0].core_time.as_secs(), solved.load(Ordering::Relaxed));
+        assert!((solved * 94 / 100..=solved * 102 / 100).contains(&counted), "{counted} s for {solved} tiles");
+    }
+    Ok(())
+}
+
+/// The keys of one worker expire, or of two, or of all nine, once no node has the outputs in memory any more.
 #[test]
 fn a_result_is_fetched_although_workers_cannot_read_the_store() -> Result<(), Violation> {
-    for (first_denied, seconds) in [(11, 5), (10, 5)] {
+    for (first_denied, seconds) in [(11, 5), (10, 30), (3, 30)] {
         let mut job = job("toy", Toy::in_a_row(96, 3), 50 * MILLI);
         job.submission.shards = Some(48);
         let mut world = fleet(config(3), 9, job);

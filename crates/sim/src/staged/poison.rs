@@ -1,8 +1,9 @@
 //! A tile that panics, or kills its process, fails its own job and nothing else.
 
-use seamline_model::TileId;
+use seamline_model::{InputError, TileId};
 use seamline_protocol::JobState;
 
+use super::unequal_nodes::bulky_toy;
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::input::{Poison, Venom};
@@ -61,6 +62,61 @@ fn a_tile_that_kills_its_process_is_named_after_a_power_cut() -> Result<(), Viol
         world.calm();
         assert_eq!(deaths_until_named(&mut world, 41)?, 0);
         world.conclude()?;
+    }
+    Ok(())
+}
+
+/// Three nodes with a job that needs the memory of all.
+fn cramped() -> World {
+    let mut config = config(3);
+    config.profile.memory = 38 << 20;
+    World::staged(config, 3, vec![job("toy", bulky_toy(), SECOND)])
+}
+
+fn sicken(world: &World, host: usize, is_sick: bool) {
+    world.cluster.hosts[host].mount.set_deadly(is_sick);
+}
+
+#[test]
+fn one_sick_machine_only_pauses_a_job_that_needs_all_machines() -> Result<(), Violation> {
+    for host in 0..3 {
+        let mut world = cramped();
+        world.run_for(10)?;
+        sicken(&world, host, true);
+        world.run_for(100)?;
+        assert!(world.known[0].ending.is_none() && !world.known[0].pauses.is_empty(), "{:?}", world.known[0]);
+        sicken(&world, host, false);
+        world.run_until(|world| !world.has_clients())?;
+        assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_tile_that_kills_its_process_is_named_though_its_job_needs_all_machines() -> Result<(), Violation> {
+    for tile in [0, 30, 63] {
+        let mut world = cramped();
+        world.scenario.jobs[0].source.poison(Poison { venom: Venom::Abort, tile: TileId(tile), round: 1 });
+        world.run_for(90)?;
+        let is_named = |error: &InputError| error.to_string().contains(&format!("tile {tile} "));
+        assert!(matches!(&world.known[0].ending, Some(JobState::Failed(error)) if is_named(error)));
+    }
+    Ok(())
+}
+
+#[test]
+fn neither_sick_machines_nor_an_outage_of_the_input_beside_them_fail_a_job() -> Result<(), Violation> {
+    for sick in [1, 4] {
+        let mut world = World::staged(config(3), 12, vec![job("toy", Toy::in_a_row(240, 8), SECOND)]);
+        world.run_for(10)?;
+        (0..sick).for_each(|host| sicken(&world, 3 * host + 1, true));
+        world.run_for(10)?;
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+        world.run_for(12)?;
+        assert!(matches!(world.known[0].pauses.last(), Some(why) if why.contains("Stale")), "{:?}", world.known[0]);
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(false));
+        world.run_until(|world| !world.has_clients())?;
+        assert!(matches!(world.known[0].ending, Some(JobState::Done(_))), "{:?}", world.known[0]);
     }
     Ok(())
 }

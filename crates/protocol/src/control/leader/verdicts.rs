@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Work on the input has found it invalid or changed | At once |
 //! | The input is invalid or changed when it is opened | If most say this, and the others cannot open it or are too small. A machine may have a copy of its own |
-//! | It kills its processes | If it does so on several machines, or on all that can try. A machine may kill them for reasons of its own |
+//! | It kills its processes | If one shard does so on several machines, or the job on all that are large enough to try. A machine may kill them for reasons of its own |
 //! | It cannot be read, or is too large for the node | Never |
 //!
 //! For a job that has ended, all this only stops an attempt to make its lost results again, and that verdict lapses.
@@ -18,7 +18,7 @@ use super::jobs::{Job, Jobs, Rewind};
 use super::nodes::Nodes;
 use super::scheduler::{cores_max, fit};
 use crate::api::JobId;
-use crate::job::plan::job_memory;
+use crate::job::plan::{Plan, job_memory};
 use crate::job::view::Place;
 use crate::runtime::context::Context;
 
@@ -32,10 +32,8 @@ const REQUEST_TIMEOUTS: u32 = 3;
 /// Judges by the errors that a node has just reported.
 pub fn take_errors(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, place: Place, proven: &[JobId]) {
     for (id, error) in nodes.up.get(&place).iter().flat_map(|peer| &peer.input_errors) {
-        let deadly_machines =
-            || nodes.deaths_by(*id).map(|(place, _)| &nodes.profile(place).machine).collect::<BTreeSet<_>>().len();
         let is_final = match error {
-            InputError::Deadly(_) => deadly_machines() > SICK_MACHINES_MAX,
+            InputError::Deadly(_) => machines_killed_alike(nodes, *id, place) > SICK_MACHINES_MAX,
             _ => proven.contains(id),
         };
         if is_final && let Some(job) = jobs.edit(*id) {
@@ -44,10 +42,37 @@ pub fn take_errors(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, place: Plac
     }
 }
 
+/// On how many machines a job kills processes in the very shard in which it does so on one node.
+fn machines_killed_alike(nodes: &Nodes, id: JobId, place: Place) -> usize {
+    let failed_shard = |place: Place| nodes.up[&place].failed_shards.iter().find(|failed| failed.run.job == id);
+    let Some(shard) = failed_shard(place) else { return 0 };
+    machines(nodes, nodes.deaths_by(id).map(|(other, _)| other).filter(|&other| failed_shard(other) == Some(shard)))
+}
+
+fn machines(nodes: &Nodes, places: impl Iterator<Item = Place>) -> usize {
+    places.map(|place| &nodes.profile(place).machine).collect::<BTreeSet<_>>().len()
+}
+
+/// Whether a job kills processes on every node that is large enough for it, or on several machines that have most of those
+/// nodes. A node that is down, or has another trouble, has not tried.
+fn kills_wherever_it_is_tried(nodes: &Nodes, id: JobId, plan: &Plan) -> bool {
+    let is_large_enough = |place: &Place| {
+        let error = nodes.up.get(place).and_then(|peer| peer.input_error(id));
+        let has_room = fit::room_if_idle(plan, job_memory(nodes.profile(*place).memory)) > 0;
+        has_room && !matches!(error, Some(InputError::TooLarge(_)))
+    };
+    let killed: BTreeSet<Place> = nodes.deaths_by(id).map(|(place, _)| place).collect();
+    let others = (0..nodes.view().members.len() as Place).filter(|place| !killed.contains(place));
+    let untried = others.filter(is_large_enough).count();
+    untried == 0 || (killed.len() > untried && machines(nodes, killed.into_iter()) > SICK_MACHINES_MAX)
+}
+
 /// Judges a job for which no runners could be found.
 pub fn take_lack_of_runners(cx: &mut Context, nodes: &Nodes, job: &mut Job) {
     let id = job.committed.job;
-    if let Some((_, why)) = nodes.deaths_by(id).next() {
+    if let Some((_, why)) = nodes.deaths_by(id).next()
+        && job.plan().is_some_and(|plan| kills_wherever_it_is_tried(nodes, id, &plan))
+    {
         return fail_if_at_work(cx, job, InputError::Deadly(why.clone()));
     }
     let errors = nodes

@@ -16,6 +16,10 @@ use crate::runtime::context::Context;
 use crate::runtime::driver::DiskOp;
 use crate::transport::message::Overflow;
 
+/// A share of shards that was lowered for want of disk is restored after so many failure timeouts at the latest. The tiles
+/// may have shrunk since.
+const LOWERED_SHARE_TIMEOUTS: u32 = 150;
+
 /// The segments of other epochs, as they were last listed.
 #[derive(Default)]
 pub(super) struct Former {
@@ -156,9 +160,15 @@ impl Storage {
         }
     }
 
-    /// A job's tiles of so many bytes fit neither in memory nor in the [room to work](Storage::room_to_work).
-    pub fn refuse_spill(&mut self, cx: &Context, job: JobId, bytes: u64) {
+    /// A job's tiles of so many bytes fit neither in memory nor in the [room to work](Storage::room_to_work), while the node
+    /// runs so many of its shards. It then asks for half of those. A process alone has nobody to give the rest to.
+    pub fn refuse_spill(&mut self, cx: &Context, job: JobId, bytes: u64, shards: u64) {
+        let earlier = self.shortages.get(&job).and_then(|shortage| shortage.report.shards_max);
         self.note_shortage(cx, job, None, bytes);
+        if let Some(shortage) = self.shortages.get_mut(&job).filter(|it| it.entries.is_empty() && !cx.config.is_alone())
+        {
+            shortage.report.shards_max = Some(earlier.unwrap_or(u64::MAX).min(shards / 2));
+        }
     }
 
     fn note_shortage(&mut self, cx: &Context, job: JobId, entry: Option<(Key, u64)>, unspilled_bytes: u64) {
@@ -173,16 +183,20 @@ impl Storage {
             cx.config.profile.disk
         );
         let spill_bytes = earlier_spills.max(cx.spilled_bytes + unspilled_bytes);
-        let report = Overflow { job, reason, has_spills: spill_bytes > 0 };
+        let report = Overflow { job, reason, has_spills: spill_bytes > 0, shards_max: None };
         self.shortages.insert(job, Shortage { entries, spill_bytes, last_refusal: cx.now, report });
     }
 
     /// Takes a job's entries again once there is room for all that it lacked, unless it has ended since.
     pub fn review_overflows(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
         let due = self.shortages.iter().filter(|(_, it)| cx.since(it.last_refusal) > cx.config.failure_timeout);
-        let due: Vec<(JobId, u64)> = due.map(|(&job, shortage)| (job, shortage.bytes(cx))).collect();
-        for (job, wanted) in due {
-            if !has_ended(job) && wanted > self.room_for_entries(cx, job, wanted) {
+        let has_lapsed = |shortage: &Shortage| {
+            let age = cx.since(shortage.last_refusal);
+            shortage.report.shards_max.is_some() && age > LOWERED_SHARE_TIMEOUTS * cx.config.failure_timeout
+        };
+        let due: Vec<_> = due.map(|(&job, shortage)| (job, shortage.bytes(cx), has_lapsed(shortage))).collect();
+        for (job, wanted, has_lapsed) in due {
+            if !has_ended(job) && !has_lapsed && wanted > self.room_for_entries(cx, job, wanted) {
                 continue;
             }
             for key in self.shortages.remove(&job).into_iter().flat_map(|shortage| shortage.entries.into_keys()) {

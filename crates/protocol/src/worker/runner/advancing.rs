@@ -92,6 +92,14 @@ impl Runner {
         Some(Loan { of: self.id, round: self.next, directive: self.directive.clone(), tiles, upcoming: Vec::new() })
     }
 
+    /// Has the tiles of a task wait again that could not read its input.
+    pub fn take_back(&mut self, tiles: Vec<Index>) {
+        self.tasks -= 1;
+        if let Some(queue) = self.queue_mut() {
+            tiles.into_iter().for_each(|index| queue.put_back(index, None, false));
+        }
+    }
+
     /// Has all that a helper has wait again.
     pub fn call_in(&mut self, helper: &Address) {
         let Some(queue) = self.queue_mut() else { return };

@@ -266,6 +266,11 @@ impl Runner {
         self.timesheet.pace()
     }
 
+    /// The time spent on the round under way.
+    pub fn unsaved_work(&self) -> Duration {
+        self.timesheet.present
+    }
+
     /// The time that a new runner would take to get as far.
     pub fn replay(&self) -> Duration {
         self.timesheet.replay(self.plan.has_large_decisions())

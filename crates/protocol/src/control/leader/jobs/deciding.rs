@@ -12,7 +12,6 @@
 //! agreement, since it can only give the same decisions. But a new leader starts the run over.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::{Decision, Program, Round};
@@ -23,6 +22,7 @@ use super::loss::Rewind;
 use crate::api::JobState;
 use crate::control::leader::nodes::{Board, Nodes};
 use crate::job::ledger::{DecisionBody, SavedRound};
+use crate::job::spending::Spending;
 use crate::job::view::{Change, View};
 use crate::runtime::context::Context;
 use crate::runtime::decisions::Decisions;
@@ -88,12 +88,7 @@ impl Job {
                 && let Some(Decided { decision, digest, .. }) = self.decided.pop_front()
             {
                 let elapsed = cx.wall.saturating_sub(header.submitted);
-                let wire_bytes = self.draft.rounds.last().map_or(0, |last| last.wire_bytes);
-                let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);
-                let core_time = self.draft.rounds.last().map_or(Duration::ZERO, |last| last.core_time);
-                let core_time = core_time.saturating_add(std::mem::take(&mut self.core_time));
-                let mut requests = self.draft.rounds.last().map(|last| last.requests).unwrap_or_default();
-                requests += std::mem::take(&mut self.requests);
+                let Spending { wire_bytes, core_time, requests } = self.total_spending(cx);
                 self.draft.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes, core_time, requests }));
                 continue;
             }

@@ -18,6 +18,7 @@ use crate::api::{Claim, JobId, JobState, Recomputed, Version, with_short_reason}
 use crate::control::leader::nodes::Board;
 use crate::job::ledger::{DecisionBody, Delta, Ledger};
 use crate::job::plan::{Plan, RunId, Shard};
+use crate::job::spending::Spending;
 use crate::job::state::Outcome;
 use crate::job::view::{Change, Slot, Standing, View};
 use crate::runtime::context::Context;
@@ -100,10 +101,9 @@ pub struct Job {
     pub standstill: Standstill,
     /// What the leader's driver waits for, if it has long got no further with the job's output.
     pub publisher_waits_for: Option<String>,
-    /// What it has used since the last round of the draft.
-    pub wire_bytes: u64,
-    pub core_time: Duration,
-    pub requests: crate::api::StoreRequests,
+    /// What it has used beyond what the draft has, and when the draft was last brought up to date.
+    pub unsaved_spending: Spending,
+    pub spending_saved_at: Duration,
     pub throttle: super::Throttle,
 }
 
@@ -156,9 +156,8 @@ impl Job {
             last_tiles_done: 0,
             standstill: Standstill::default(),
             publisher_waits_for: None,
-            wire_bytes: 0,
-            core_time: Duration::ZERO,
-            requests: Default::default(),
+            unsaved_spending: Spending::default(),
+            spending_saved_at: cx.now,
             throttle: Default::default(),
         }
     }

@@ -8,6 +8,7 @@ mod deciding;
 mod job;
 mod loss;
 mod pages;
+mod spending;
 pub mod standstill;
 mod sums;
 mod throttle;

@@ -152,7 +152,7 @@ fn even_pace(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, id: JobId) -> Option<
     let mean = loads.iter().map(|(_, load)| load.pace).sum::<Duration>().checked_div(loads.len() as u32)?;
     let limit = mean.mul_f64(SLOW) + cx.config.heartbeat / 20;
     let slow = loads.iter().take_while(|(_, load)| load.pace > limit).count();
-    let mut pool = (slow > 0).then(|| Pool::of(nodes, jobs))?;
+    let mut pool = (slow > 0).then(|| Pool::for_job(nodes, jobs, id))?;
     let mut replays = vec![Duration::ZERO; loads.len()];
     for giver in 0..slow {
         while let Some(spare) = loads[giver].1.spare.pop().filter(|_| loads[giver].1.pace > limit) {

@@ -75,8 +75,8 @@ struct Party<'a> {
     place: Place,
     threads: u32,
     work: Duration,
-    /// It has shards that have yet to find their work, so it may have more than it has reported.
-    is_starting: bool,
+    /// It can read the input, and all its shards have found their work, so it has no more than it has reported.
+    may_take: bool,
     is_loading: bool,
     unbegun: &'a [(Shard, Duration)],
 }
@@ -122,12 +122,15 @@ fn parties<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> Vec<Party<'a>> {
             place,
             threads: threads_of(nodes, place),
             work: work_of(peer),
-            is_starting: load.is_some_and(|load| load.is_starting),
+            may_take: peer.can_run(job.committed.job) && load.is_none_or(|load| !load.is_starting),
             is_loading: load.is_some_and(|load| load.is_loading),
             unbegun,
         })
     };
-    settled(cx, nodes, job).filter_map(party).collect()
+    let is_stranded = |peer: &Peer| peer.input_error(job.committed.job).is_some() && peer.view >= Some(peer.reassigned);
+    let stranded = nodes.up.iter().filter(|(_, peer)| is_stranded(peer)).map(|(&place, peer)| (place, peer));
+    let stranded = stranded.filter(|(_, peer)| peer.loads.contains_key(&job.committed.run()));
+    settled(cx, nodes, job).chain(stranded).filter_map(party).collect()
 }
 
 /// Gives the nodes that are running out of work the last shards of those that have the most.
@@ -136,15 +139,15 @@ pub fn hand_over(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, job: &Job) -> Opt
     nodes.up.values().find_map(|peer| peer.loads.get(&run)?.unbegun.first())?;
     let mut parties = parties(cx, nodes, job);
     parties.sort_by_key(Party::time_left);
-    parties.iter().find(|party| !party.is_starting).filter(|first| first.time_left() < RUNNING_OUT)?;
+    parties.iter().find(|party| party.may_take).filter(|first| first.time_left() < RUNNING_OUT)?;
     let mean = parties.iter().map(|it| it.work).sum::<Duration>() / parties.iter().map(|it| it.threads).sum();
     let (takers, mut givers): (Vec<_>, Vec<_>) =
-        parties.into_iter().partition(|party| !party.is_starting && party.time_left() < mean.min(2 * RUNNING_OUT));
+        parties.into_iter().partition(|party| party.may_take && party.time_left() < mean.min(2 * RUNNING_OUT));
 
     let (mut pool, mut moves) = (None, Vec::new());
     for taker in takers {
         while let Some(giver) = givers.iter_mut().filter(|it| !it.unbegun.is_empty()).max_by_key(|it| it.time_left())
-            && let room @ 1.. = pool.get_or_insert_with(|| Pool::of(nodes, jobs)).room(&plan, taker.place)
+            && let room @ 1.. = pool.get_or_insert_with(|| Pool::for_job(nodes, jobs, run.job)).room(&plan, taker.place)
         {
             let given = giver.give(&taker, room, mean, (&plan, job.frontier));
             if !given.is_empty() {

@@ -9,9 +9,11 @@ from typing import Any
 
 from ._chunks import Array, Window
 from ._errors import Failed
+from ._fork_safety import without_forks
 from ._ground import library
 
 
+@without_forks()
 def write_verified(
     path: Path,
     profile: Mapping[str, Any],

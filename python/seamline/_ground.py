@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import importlib
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -12,6 +11,7 @@ import numpy as np
 from . import _native
 from ._chunks import Array, Window, windows
 from ._errors import BadInput
+from ._fork_safety import remembered, without_forks
 
 # A projection's own areas are used if they are this close to those on the ground, as UTM's are and Mercator's are not.
 AREA_TOLERANCE = 0.01
@@ -28,6 +28,7 @@ EARTH_RADIUS = 6_371_000
 SCALE_TOLERANCE = 0.01
 
 
+@without_forks()
 def library(name: str) -> Any:
     try:
         return importlib.import_module(name)
@@ -59,7 +60,7 @@ class Ground:
     def pixel_side(self) -> float:
         return float(abs(self.transform.determinant) ** 0.5)
 
-    @cached_property
+    @remembered
     def globe(self) -> Globe:
         return Globe(self.crs)
 
@@ -119,7 +120,7 @@ class Ground:
         area = float(abs(self.transform.determinant) * metres_in(self.globe.crs) ** 2)
         return area if (abs(real / area - 1) <= AREA_TOLERANCE).all() else None
 
-    @cached_property
+    @remembered
     def pixel_area(self) -> float | None:
         """In square metres, if all pixels have about the same."""
         return self.own_area(self.overall_areas())
@@ -148,6 +149,7 @@ class Ground:
             areas[quarter.slices] = self.areas(placed, is_wanted[quarter.slices])
         return areas
 
+    @without_forks()
     def check_can_place(self, name: str, shapes: Array, crs: str | None, is_crs_chosen: bool) -> None:
         """Refuses to take places on the ground for the columns and rows of a grid without a georeference."""
         if self.is_placed or not crs or not len(shapes):
@@ -187,6 +189,7 @@ class Ground:
 class Globe:
     """The way from a CRS onto its ellipsoid. It has no change of datum, which would jump from country to country."""
 
+    @without_forks()
     def __init__(self, crs: str | None) -> None:
         pyproj = library("pyproj")
         self.crs = pyproj.CRS(crs)
@@ -202,11 +205,13 @@ class Globe:
             self.radius = ellipsoid.semi_major_metre
             self.squash = (ellipsoid.semi_minor_metre / self.radius) ** 2
 
+    @without_forks()
     def returned(self, x: Array, y: Array, runs_on: bool) -> Any:
         """Where places come back to from the globe. If it `runs_on`, longitudes continue past the date line."""
         way = self.ways[runs_on]
         return way.transform(*way.transform(x, y), direction="INVERSE")
 
+    @without_forks()
     def in_space(self, x: Array, y: Array) -> Array:
         """Geocentric coordinates in metres, which are NaN where there is no ground. A local CRS is a plane."""
         if not self.base:

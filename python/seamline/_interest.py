@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import threading
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -13,6 +12,7 @@ from . import _native
 from ._chunks import Array, Window, runs_of
 from ._drawn import area_in
 from ._errors import BadInput
+from ._fork_safety import remembered, without_forks
 from ._ground import Ground, library
 from ._polygons import UNLABELED, Canvas, is_polygons
 
@@ -59,7 +59,7 @@ class Interest:
     def __getstate__(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name not in ("canvas", "lock")}
 
-    @cached_property
+    @remembered
     def canvas(self) -> Canvas:
         return Canvas(self.shapes, np.ones(len(self.shapes), int), UNLABELED, self.transform, self.height, self.width)
 
@@ -71,6 +71,6 @@ class Interest:
         """Those of a window's pixels with data that lie in it."""
         if self.is_covered[part.top // self.side * self.columns + part.left // self.side]:
             return has_data
-        with self.lock:
+        with self.lock, without_forks():
             near = np.flatnonzero(library("shapely").intersects(self.canvas.footprint(part), self.shapes))
             return np.asarray(has_data & (self.canvas.topmost(near.tolist(), part) >= 0))

@@ -18,7 +18,6 @@ import threading
 import uuid
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -27,6 +26,7 @@ from . import _native
 from ._calls import log
 from ._chunks import Array, ChunkedArray, Coordinate, Window, put_json, runs_of
 from ._errors import BadInput, Failed
+from ._fork_safety import remembered
 from ._shards import TAIL_BYTES, ShardedArray, shard_side
 
 Georeference = tuple[str | None, Sequence[float] | None]
@@ -253,7 +253,7 @@ class Predictions:
             is_wanted[first:end] = True
         return is_wanted
 
-    @cached_property
+    @remembered
     def _wanted(self) -> Array:
         return self.is_wanted().reshape(self.rows, self.columns)
 

@@ -2,6 +2,7 @@
 
 An edge is straight in the CRS that it was drawn in, so it gets further vertices until its image is true to a fraction
 of a pixel. Where the grid's CRS cuts the globe open, an edge is *torn*, and its shape is first cut along that meridian.
+Those vertices depend on the edge alone, and polygons first take over each other's, so a shared border has one image.
 Each shape is a valid polygon, a line or a point, or several of one kind, and stays one shape.
 """
 
@@ -13,15 +14,19 @@ from typing import Any
 import numpy as np
 
 from ._chunks import Array
+from ._edges import evenly_split, inserted, noded
 from ._errors import BadInput
+from ._fork_safety import without_forks
 from ._ground import LATTICE, Ground, base_of, library, metres_in, turn_of
 from ._shapes import cut, repaired, single_parts, with_paths, wrapped
 
 # Every edge gets a vertex every so many pixels, so that no bend can hide between two.
 VERTEX_PITCH = 64
-# However small the pixels, that gives no shape more than about so many.
-EVEN_VERTICES_MAX = 4096
+# However small the pixels, that cuts no edge into more than so many parts.
+EVEN_PARTS_MAX = 1024
 ERROR_PIXELS = 0.01
+# A vertex that is within both of these of an edge lies on it, but for rounding. The sides of a seam are further apart.
+ON_EDGE_PIXELS, ON_EDGE_METRES = 0.001, 0.01
 # A projection may stretch a metre so many times over.
 STRETCH_MAX = 16
 # An edge that is no longer than this is torn if its middle is still so far off.
@@ -32,6 +37,7 @@ SEAM_LATITUDES = (-1 / 8, 0, 1 / 8)
 SEAM_MARGIN = 2.5e-10
 
 
+@without_forks()
 def brought(shapes: Array, crs: str | None, ground: Ground, metres: float = 0, pixels: float = 0) -> Array:
     """What lies more than so many metres and pixels outside the grid may be cut off, or become None."""
     pyproj = library("pyproj")
@@ -124,8 +130,11 @@ class Way:
         """The vertices of the images of some lines and rings, the path of each, and the paths that are torn."""
         shapely, unit = library("shapely"), metres_in(self.source)
         pitch = self.pixel_metres / unit * min(VERTEX_PITCH, max(self.ground.height, self.ground.width) / LATTICE)
-        even = shapely.segmentize(paths, np.fmax(pitch, shapely.length(paths) / EVEN_VERTICES_MAX))
-        points, owners = shapely.get_coordinates(even, return_index=True)
+        points, owners = shapely.get_coordinates(paths, return_index=True)
+        if len(paths) > 1 and isinstance(paths[0], shapely.LinearRing):
+            tolerance = min(ON_EDGE_PIXELS * self.pixel_metres, ON_EDGE_METRES)
+            points, owners = noded(points, owners, tolerance / unit, self.pixel_metres / 4 / unit)
+        points, owners = evenly_split(points, owners, pitch, EVEN_PARTS_MAX)
         images, shortest = self.image(points), min(self.pixel_metres / 4, SHORT_METRES) / unit
         edges, torn = np.flatnonzero(owners[1:] == owners[:-1]), [owners[:0]]
         while len(edges):
@@ -136,9 +145,8 @@ class Way:
             torn.append(owners[edges[is_short & (strays > TEAR_METRES)]])
             is_halved = ~is_short & (strays > min(ERROR_PIXELS * self.pixel_metres, TEAR_METRES))
             edges = edges[is_halved]
-            points = np.insert(points, edges + 1, middles[is_halved], axis=0)
+            points, owners = inserted(points, owners, edges, middles[is_halved])
             images = np.insert(images, edges + 1, bends[is_halved], axis=0)
-            owners = np.insert(owners, edges + 1, owners[edges])
             edges = ((edges + np.arange(len(edges)))[:, None] + [0, 1]).ravel()
         return images, owners, np.concatenate(torn)
 

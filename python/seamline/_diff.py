@@ -64,5 +64,5 @@ def share_names(earlier: Map, later: Map) -> None:
     names = earlier.names | later.names
     # A map that names its classes has already said what its 255 means.
     for source in (earlier, later):
-        source.is_255_a_class = source.is_255_a_class and (not names or 255 in names)
+        source.is_255_a_class = source.is_255_a_class and source.has_room_for_255(names)
         source.names = names

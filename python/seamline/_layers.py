@@ -7,22 +7,26 @@ pyogrio takes `!` and `;` in a path for parts of a URI.
 from __future__ import annotations
 
 import contextlib
+import datetime
 import os
 import secrets
 import shutil
 import tempfile
+import warnings
 import zipfile
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path, PurePosixPath
+from typing import Any
 
 import numpy as np
 
 from . import _native
 from ._chunks import Array
 from ._errors import BadInput
-from ._geojson import check_all_was_read
+from ._fork_safety import without_forks
+from ._geojson import as_collection, check_all_was_read
 from ._ground import library
 from ._tables import Geometry, column_called, read_table
 
@@ -136,6 +140,7 @@ def unpacked(path: Path, stem: Path) -> Path:
     return text
 
 
+@without_forks()
 def table_in(path: Path, name: str) -> Layer:
     lines, heads, columns = read_table(path, name)
     pyproj, projection = library("pyproj"), path.with_suffix(".prj")
@@ -147,6 +152,7 @@ def table_in(path: Path, name: str) -> Layer:
     return Layer(name, shapes, crs, np.array(lines, int), heads, columns, noun="line")
 
 
+@without_forks()
 def layer_in(path: Path, name: str, layer: str | None) -> Layer:
     pyogrio, shapely = library("pyogrio"), library("shapely")
     try:
@@ -159,7 +165,7 @@ def layer_in(path: Path, name: str, layer: str | None) -> Layer:
         if layer is None and len(choices) > 1:
             raise BadInput(f"{name} has the layers {choices}; name one as the layer")
         layer = choices[0] if layer is None and choices else layer
-        about, ids, geometries, columns = pyogrio.raw.read(path, layer=names.get(layer or "", layer), return_fids=True)
+        about, ids, geometries, columns = features_in(path, name, names.get(layer or "", layer))
     except (pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError) as error:
         why = str(error).replace(str(path.with_suffix("")), os.path.splitext(name)[0])
         raise BadInput(f"{name} cannot be read: {why}; {HOW_TO_CONVERT}") from None
@@ -176,6 +182,24 @@ def layer_in(path: Path, name: str, layer: str | None) -> Layer:
         shapes = shapely.from_wkb(geometries, on_invalid="ignore")
     is_crs_chosen = crs not in ("EPSG:4326", "EPSG:4979") or path.suffix not in JSON_ENDINGS
     return Layer(name, shapes, crs, ids, heads, list(columns), is_crs_chosen=is_crs_chosen)
+
+
+def features_in(path: Path, name: str, layer: str | None) -> Any:
+    """As pyogrio gives them. JSON has no dates, and GDAL would take a name such as 12-05-06 for one."""
+    read = library("pyogrio").raw.read
+    if path.suffix not in JSON_ENDINGS:
+        return read(path, layer=layer, return_fids=True)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", ".*does not support open option DATE_AS_STRING")
+        about, ids, geometries, columns = read(path, layer=layer, return_fids=True, DATE_AS_STRING="YES")
+    if any(map(has_times, columns)):
+        # The reader of sequences ignores that option.
+        _, _, geometries, columns = read(as_collection(path, name), DATE_AS_STRING="YES")
+    return about, ids, geometries, columns
+
+
+def has_times(column: Array) -> bool:
+    return column.dtype.kind == "M" or (column.dtype == object and any(isinstance(it, datetime.time) for it in column))
 
 
 def in_utf8_if_valid(heads: list[str], columns: list[Array]) -> tuple[list[str], list[Array]]:

@@ -6,9 +6,10 @@ import contextlib
 import operator
 import os
 import shutil
+import sqlite3
 import tempfile
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +17,12 @@ import numpy as np
 
 from . import _native
 from ._chunks import Array, Window, windows
-from ._errors import BadInput
+from ._errors import BadInput, Failed
+from ._fork_safety import without_forks
 from ._ground import Ground, library
 from ._layers import plainly_named
 from ._legends import Codebook, Legend
+from ._placement import readable
 from ._polygons import Place
 from ._surveyor import pixel_areas
 
@@ -40,7 +43,7 @@ class Map:
     def __init__(self, name: Place, legend: Legend | None = None, is_only_a_grid: bool = False) -> None:
         """If it `is_only_a_grid`, its files are not listed, and it cannot be read."""
         self.name = os.fspath(name)
-        self.reader = _native.Reader(self.name, is_only_a_grid)
+        self.reader = _native.Reader(readable(self.name), is_only_a_grid)
         if self.reader.shape[0] != 1:
             raise BadInput(f"{self.name} has {self.reader.shape[0]} bands; give a map, which has one of class codes")
         self.ground = Ground.of(self.reader)
@@ -51,8 +54,15 @@ class Map:
             self.codebook = Codebook(tuple((name, code) for code, name in self.reader.class_names()))
         self.names = {code: name for name, code in self.codebook.classes}
         """Of its classes, by their codes, as far as they are known."""
-        self.is_255_a_class = not self.names or 255 in self.names
+        self.is_255_a_class = self.has_room_for_255(self.names)
         """Otherwise it means no data."""
+
+    def has_room_for_255(self, names: Collection[int]) -> bool:
+        """Whether 255 is a code like any other, among classes with these codes.
+
+        It stands for no data only in a map that has no mark of its own for that, and whose classes all lie below it.
+        """
+        return self.reader.has_holes or max(names, default=255) >= 255
 
     def name_of(self, code: int) -> str:
         return self.names.get(code, str(code))
@@ -123,19 +133,50 @@ def new_layer(
         raise BadInput(f"{output} cannot be written: {error.strerror}") from None
     with scratch, plainly_named(scratch.name) as folder:
         result, layer = _native.NewFile(path, overwrite=overwrite), layer_name(path.stem)
-        draft = folder / "draft.gpkg"
+        draft, count = folder / "draft.gpkg", 0
+        failure = f"{output} could not be written whole; is its disk full?"
 
+        @without_forks()
         def add(shapes: Array, fields: dict[str, Array]) -> None:
+            nonlocal count
             how: dict[str, Any] = {"geometry_type": kind, "crs": crs, "append": draft.exists(), "layer": layer}
             # Older releases of QGIS warn of any later version.
             how["dataset_options"] = {} if draft.exists() else {"VERSION": "1.2"}
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "'crs' was not provided")
-                pyogrio.raw.write(draft, shapes, [*fields.values()], [*fields], **how)
+                try:
+                    pyogrio.raw.write(draft, shapes, [*fields.values()], [*fields], **how)
+                except (pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError) as error:
+                    raise Failed(failure) from error
+            count += len(shapes)
 
         yield add
+        if not is_whole(draft, layer, count):
+            raise Failed(failure)
         with draft.open("rb") as file:
             shutil.copyfileobj(file, result)
         if not overwrite and os.path.lexists(path):
             raise taken
         result.publish()
+
+
+@without_forks()
+def is_whole(geopackage: Path, layer: str, count: int) -> bool:
+    """Whether it has so many shapes, with their index and their extent.
+
+    GDAL writes the last two as it closes the file, and pyogrio raises nothing if that fails.
+    """
+    index = f"rtree_{layer}_geom"
+    tables = (name.replace('"', '""') for name in (layer, f"{index}_rowid"))
+    triggers = "select count(*) from sqlite_master where type = 'trigger' and name in (?, ?)"
+    try:
+        with contextlib.closing(sqlite3.connect(geopackage)) as database:
+            counts = [database.execute(f'select count(*) from "{table}"').fetchone() for table in tables]
+            counts += database.execute("select feature_count from gpkg_ogr_contents")
+            (extents,) = database.execute("select count(min_x) from gpkg_contents").fetchone()
+            (found,) = database.execute(
+                triggers, (f"{index}_insert", f"trigger_insert_feature_count_{layer}")
+            ).fetchone()
+    except sqlite3.Error:
+        return False
+    return bool(counts == [(count,)] * 3 and (extents or not count) and found == 2)

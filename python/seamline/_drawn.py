@@ -10,7 +10,6 @@ import argparse
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +17,7 @@ import numpy as np
 
 from . import _native
 from ._errors import BadInput
+from ._fork_safety import remembered
 from ._ground import library
 from ._kept import kept, name_for
 from ._layers import is_url
@@ -37,12 +37,12 @@ class Outline:
     def _engines(self) -> _native.Outline:
         return _native.Outline(self.inputs[0], dict(self.keywords), list(self.inputs[1:]))
 
-    @cached_property
+    @remembered
     def grid(self) -> _native.Reader:
         """For its size and its place alone."""
         return self._engines().grid()
 
-    @cached_property
+    @remembered
     def codebook(self) -> Codebook:
         classes, groups = self._engines().classes()
         return Codebook(tuple(classes), tuple(groups))
@@ -95,10 +95,10 @@ class Drawing:
         return kept(features.name, key, make) / "drawn.tif"
 
     def scenes(self, folder: str, keywords: Mapping[str, Any]) -> str:
-        """A folder of scenes like this one, in which all annotations are rasters."""
+        """A folder of scenes like this one, in which all annotations are rasters. It may be a scene itself."""
         links: dict[Path, str | Path] = {}
         first = None
-        for scene in [] if is_url(folder) else sorted(Path(folder).glob("[!.]*")):
+        for scene in [] if is_url(folder) else places_of_scenes(Path(folder)):
             is_open = scene.is_dir() and os.access(scene, os.R_OK | os.X_OK)
             if not is_open or not (found := _native.scene_to_draw(str(scene))):
                 links[Path(scene.name)] = scene
@@ -111,6 +111,14 @@ class Drawing:
         return os.fspath(linked(first, links) if first else folder)
 
 
+def places_of_scenes(folder: Path) -> list[Path]:
+    """All that is in a folder. As for the engine, it is a scene itself only if it holds no others."""
+    is_a_scene = any(folder.glob("features.*")) and not any(folder.glob("[!.]*/features.*"))
+    if is_a_scene and not (folder / "masks").is_dir():
+        return [Path(os.path.abspath(folder))]
+    return sorted(folder.glob("[!.]*"))
+
+
 def check_area_options(area: Any, layer: str | None, margin: int | None) -> None:
     """Refuses those that would have no effect."""
     if (layer or margin) and not is_polygons(area):
@@ -118,9 +126,9 @@ def check_area_options(area: Any, layer: str | None, margin: int | None) -> None
         raise BadInput(f"an area of interest has a {what} only if it is a vector file; give one, or leave that out")
 
 
-def area_in(path: Any, layer: str | None = None, margin: int | None = None) -> Features:
+def area_in(path: Any, layer: str | None = None, margin: int | None = None, line_width: str | None = None) -> Features:
     """An area of interest: all the polygons of a file, whatever their fields say, and so many pixels around them."""
-    area, shapely = Features(path, None, layer), library("shapely")
+    area, shapely = Features(path, None, layer, line_width=line_width), library("shapely")
     if not len(area.shapes):
         raise BadInput(f"{area.name} is empty, and so is the area of interest; draw a polygon")
     area.margin = margin or 0

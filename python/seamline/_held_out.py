@@ -73,7 +73,7 @@ class HeldOut:
                     f"--min-area={min_area_options(values['--min-area'], job, is_in_pixels=True)['min_area']}"
                 )
         elif is_polygons(name):
-            around = drawing.burnt(area_in(name, drawing.layer, MARGIN), job.grid)
+            around = drawing.burnt(area_in(name, drawing.layer, MARGIN, drawing.line_width), job.grid)
             scenes = [Scene("mosaic", mosaic, str(drawing.raster(name, job)), flags.mosaic | {"--aoi": str(around)})]
         else:
             scenes = [Scene("mosaic", mosaic, name, flags.mosaic)]

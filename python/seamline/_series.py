@@ -14,6 +14,8 @@ from ._errors import BadInput
 
 # The keywords that may differ by date, with the axes of one date's array.
 AXES_OF_A_DATE = {"guide": 3, "pins": 2}
+# The last word of a dimension's name that says that it has dates.
+WORDS_FOR_DATES = ("t", "time", "timestamp", "timestep", "date", "datetime", "day", "week", "month", "season", "year")
 
 
 @dataclass(frozen=True)
@@ -126,7 +128,7 @@ def by_date(value: Any, key: str, names: list[str], time: Any, coordinate: Any, 
         return filled_in(dict(zip(keys, value.values(), strict=True)), key, names)
     if hasattr(value, "dims"):
         if time not in value.dims:
-            return value
+            return by_own_dates(value, key, names)
         if (
             coordinate is not None
             and time in value.coords
@@ -143,6 +145,42 @@ def by_date(value: Any, key: str, names: list[str], time: Any, coordinate: Any, 
     if len(parts) != len(names):
         raise BadInput(f"{key} has {len(parts)} dates, and the model {len(names)}; give one for all, or one for each")
     return filled_in({name: part for name, part in zip(names, parts, strict=True) if part is not None}, key, names)
+
+
+def by_own_dates(value: Any, key: str, names: list[str]) -> Any:
+    """An xarray that lacks the model's time axis may have one of its own, whose coordinate then names its dates."""
+    time = next((dimension for dimension in value.dims if has_dates(value, dimension, names)), None)
+    if time is None or (key == "guide" and value.sizes[time] == 1):
+        return value
+    parts = [value.isel({time: date}, drop=True) for date in range(value.sizes[time])]
+    if time not in value.coords:
+        return by_date(parts, key, names, None, None, AXES_OF_A_DATE[key])
+    own = value[time].values
+    found = [date_called(date, name, names) for date, name in zip(own, as_names(own), strict=True)]
+    dates = [name for name in found if name is not None]
+    if len(set(dates)) < len(parts):
+        fix = "name them alike with dates=, give a list or a dict, or call that dimension band if it has no dates"
+        raise BadInput(f"the {time} of {key} has {as_names(own)}, and the series has the dates {names}; {fix}")
+    return Dated(dict(zip(dates, parts, strict=True)))
+
+
+def has_dates(value: Any, dimension: Any, names: list[str]) -> bool:
+    if str(dimension).lower().rpartition("_")[2].removesuffix("s") in WORDS_FOR_DATES:
+        return True
+    own = value[dimension].values
+    # Bands, rows and columns count from 0 or 1, as dates without names do.
+    return bool(own.dtype.kind == "M" or (as_names(own[:1]) not in (["0"], ["1"]) and as_names(own) == names))
+
+
+def date_called(date: Any, spelt: str, names: list[str]) -> str | None:
+    """The name of a series that stands for this date. 2020 and 2020-06 stand for any time within them."""
+    if spelt in names:
+        return spelt
+    if not isinstance(date, np.datetime64):
+        return None
+    periods = {str(date.astype(f"datetime64[{unit}]")) for unit in "YMD"}
+    matches = [name for name in names if name in periods or name in {it.replace("-", "") for it in periods}]
+    return matches[0] if len(matches) == 1 else None
 
 
 def filled_in(values: dict[str, Any], key: str, names: list[str]) -> Dated:

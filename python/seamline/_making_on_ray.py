@@ -7,7 +7,7 @@ import itertools
 import time
 import uuid
 from collections.abc import Generator, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -63,6 +63,9 @@ class Dealer:
         self.remote = self.ray.remote(**options)(run_on_worker)
         sent, threads = self.ray.put(for_sending(network)), max(1, int(options["num_cpus"]))
         image = reader.name if placement else None
+        if placement and placement.like:
+            # A worker has another current folder.
+            placement = replace(placement, like=_native.Reader(placement.like, is_only_a_grid=True).name)
         self.setup = WorkerSetup(
             uuid.uuid4().hex,
             store.name,
@@ -122,6 +125,12 @@ class Dealer:
 loaded: dict[str, tuple[Network, Predictions, _native.Reader | None, Interest | None]] = {}
 
 
+def own_copy(sent: dict[Window, Input], part: Window) -> Input:
+    """What Ray delivers is read-only, and a network may write to its window."""
+    values, is_valid = sent[part]
+    return values.copy(), is_valid
+
+
 def run_on_worker(setup: WorkerSetup, tasks: list[Task], sent: dict[Window, Input]) -> tuple[list[Task], float]:
     """Gives the finished tasks, and the seconds that they took."""
     if setup.run not in loaded:
@@ -135,7 +144,7 @@ def run_on_worker(setup: WorkerSetup, tasks: list[Task], sent: dict[Window, Inpu
             raise Failed(f"a worker sees another {setup.image} than this process; {fix}")
         loaded[setup.run] = network, Predictions(setup.output, setup.plan, setup.is_update), reader, interest
     network, store, reader, interest = loaded[setup.run]
-    read = partial(read_window, setup.plan, reader, interest) if reader else sent.__getitem__
+    read = partial(read_window, setup.plan, reader, interest) if reader else partial(own_copy, sent)
     began = time.perf_counter()
     with torch_threads(setup.threads):
         made = list(Maker(network, store, read, 1, "://" in f"{setup.output} {setup.image}").run(iter(tasks)))

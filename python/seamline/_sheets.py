@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import glob
 import os
 import shutil
 import tempfile
@@ -20,6 +21,7 @@ import numpy as np
 from . import _native
 from ._chunks import Array, Window, windows
 from ._errors import BadInput, Failed
+from ._fork_safety import without_forks
 from ._geotiff import write_verified
 from ._ground import Ground, library
 from ._layers import is_url
@@ -102,8 +104,11 @@ def palette_of(name: str) -> dict[int, Any]:
         return {code: tuple(int(it.get(f"c{part}", 255)) for part in "1234") for code, it in enumerate(entries)}
     if is_url(name) or not name.lower().endswith((".tif", ".tiff")):
         return {}
+    if not os.path.exists(name):
+        # A pattern has the colours of its first file.
+        return next(map(palette_of, sorted(filter(os.path.exists, glob.glob(name)))), {})
     rasterio = library("rasterio")
-    with warnings.catch_warnings():
+    with without_forks(), warnings.catch_warnings():
         warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
         with rasterio.open(Path(name), driver="GTiff") as file:
             return dict(file.colormap(1)) if file.colorinterp[0] == rasterio.enums.ColorInterp.palette else {}

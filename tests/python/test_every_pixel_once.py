@@ -130,6 +130,13 @@ def test_a_map_may_be_a_tile_index_in_a_geopackage():
     assert (rasters.read(sheet) == codes).all()
 
 
+def test_sheets_take_a_map_that_is_a_pattern_with_its_colours():
+    codes = write_tiles()
+    (sheet,) = seamline.sheets("tiles/*.tif", write_layer("index.gpkg", [WHOLE], ["all"]), "{name}.tif")
+    with rasterio.open(sheet) as file:
+        assert (file.read(1) == codes).all() and file.colormap(1)[1] == (1, 2, 3, 255)
+
+
 def content(geopackage):
     with contextlib.closing(sqlite3.connect(geopackage)) as database:
         queries = "name, sql from sqlite_master", "* from map", "* from rtree_map_geom", "* from gpkg_ogr_contents"

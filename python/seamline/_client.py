@@ -46,7 +46,7 @@ class Client:
         paths = (output, options.get("confidence"), options.get("trust_map"), options.get("change"))
         path, confidence, trust_map, change = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
         seen = None if path is None else wait(client._cluster().positions(path, confidence, trust_map, change, written_dates(model)))
-        with Stage() as stage:
+        with Stage(is_learning=goal == "learn") as stage:
             keywords = stage.keywords(model, options | client._access() | {"output": output})
             name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins, seen=seen), progress)
         return Job(client, name)
@@ -54,7 +54,7 @@ class Client:
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
         model, options = as_series(model, options) if goal == "label" else (model, options)
-        with Stage() as stage:
+        with Stage(is_learning=goal == "learn") as stage:
             keywords = stage.keywords(model, options | self._as_told(options)._access())
             estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}, origins=stage.origins))
         return estimate

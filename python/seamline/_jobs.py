@@ -69,7 +69,7 @@ def places_of(
 
 
 def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress, options: dict[str, Any]) -> Kind:
-    with Stage() as stage:
+    with Stage(is_learning=goal == "learn") as stage:
         file = stage.result_path(kind.ENDING) if output is None else output
         seen: list[Event] = []
         try:

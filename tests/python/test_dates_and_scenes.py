@@ -84,10 +84,11 @@ def test_a_night_scores_all_of_a_wide_point():
     assert said["network"]["accuracy"] > 0.9
 
 
-def test_scenes_may_have_vector_annotations_also_alone():
+def test_scenes_may_have_vector_annotations_in_a_call_and_alone():
     Path("scenes/a").mkdir(parents=True)
     middles = write_stripes("scenes/a/features.tif", 16, rasters.TRANSFORM)
     write_annotations("scenes/a/annotations.gpkg", shapely.buffer(middles, 2))
+    learn = functools.partial(seamline.learn, legend="legend.json", threads=1, max_rounds=3)
 
     def digest_of(folder):
         flags = "--legend", "legend.json", "--threads", 1, "--max-rounds", 3, "--json"
@@ -95,4 +96,5 @@ def test_scenes_may_have_vector_annotations_also_alone():
             "digest"
         ]
 
-    assert digest_of("scenes") == digest_of("scenes/a")
+    assert digest_of("scenes") == digest_of("scenes/a") == learn("scenes").digest == learn("scenes/a").digest
+    assert learn("scenes", validate="scenes/a").digest

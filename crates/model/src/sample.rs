@@ -7,8 +7,12 @@ use crate::{Image, InputError, Pixels, Rect};
 
 /// The first lattice of a search has up to so many windows along the longer side.
 const FIRST_ALONG: usize = 16;
-/// A search makes do with fewer windows once their number times that of the windows read is this.
+/// A search makes do with fewer windows once their number times that of its lattice's windows is this. Those that are
+/// known to be blank count too, since another layout of the same pixels would not know them.
 const PATIENCE: usize = 1 << 16;
+/// A lattice of more windows is reached only in a frame that is nearly all blank. Such a frame knows its blanks, as it
+/// could hardly be stored otherwise, so its search goes on.
+const IMPATIENT_WINDOWS_MAX: usize = 1 << 20;
 /// So many windows are fetched ahead.
 const AHEAD: usize = 16;
 
@@ -49,8 +53,10 @@ impl Sampler<'_> {
             if spacing <= 4 * self.side {
                 spacing = self.side;
             }
-            let (found, read) = self.useful_among(self.lattice(spacing))?;
-            if spacing == self.side || 2 * found.len() >= self.wanted || found.len() * read >= PATIENCE {
+            let found = self.useful_among(self.lattice(spacing))?;
+            let windows = self.area.height.div_ceil(spacing).saturating_mul(self.area.width.div_ceil(spacing));
+            let is_tired = windows <= IMPATIENT_WINDOWS_MAX && found.len() * windows >= PATIENCE;
+            if spacing == self.side || 2 * found.len() >= self.wanted || is_tired {
                 let count = found.len().min(self.wanted);
                 return Ok((0..count).map(|number| found[number * found.len() / count]).collect());
             }
@@ -58,18 +64,17 @@ impl Sampler<'_> {
         }
     }
 
-    /// The useful ones of some windows, and the number of all.
+    /// The useful ones of some windows.
     fn useful_among(
         self,
         mut windows: impl Iterator<Item = Result<Rect, InputError>>,
-    ) -> Result<(Vec<Rect>, usize), InputError> {
-        let (mut found, mut read, mut pixels) = (Vec::new(), 0, Pixels::default());
+    ) -> Result<Vec<Rect>, InputError> {
+        let (mut found, mut pixels) = (Vec::new(), Pixels::default());
         loop {
             let next = windows.by_ref().take(AHEAD).collect::<Result<Vec<_>, _>>()?;
             if next.is_empty() {
-                return Ok((found, read));
+                return Ok(found);
             }
-            read += next.len();
             next.iter().for_each(|&window| self.image.expect(window));
             for window in next {
                 self.image.read(window, &mut pixels)?;
@@ -165,6 +170,16 @@ mod tests {
             assert_eq!(read.search(extent).len(), 1);
             assert_eq!(read.search(area).len(), usize::from(site.intersection(area).is_some()));
             assert_eq!(read.search(area), known.search(area));
+        }
+    }
+
+    #[test]
+    fn a_search_finds_the_same_windows_whether_or_not_the_blanks_are_known() {
+        let extent = Rect { top: 0, left: 0, height: 1 << 14, width: 1 << 14 };
+        for side in [24, 40, 64, 100] {
+            let site = |number: u64| Rect { top: 700 * number, left: 1500 + 611 * number, height: side, width: side };
+            let sites = |knows_them| Sites { extent, sites: (0..20).map(site).collect(), knows_them };
+            assert_eq!(sites(false).search(extent), sites(true).search(extent));
         }
     }
 

@@ -9,6 +9,7 @@ use seamline_store::Place;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Header;
+use crate::class_colours::ClassColours;
 use crate::class_names::{ClassNames, folded, plain, spellings};
 
 const NAME_BYTES_MAX: usize = 200;
@@ -208,6 +209,12 @@ impl Legend {
     /// The names of the codes in maps.
     pub fn class_names(&self) -> ClassNames {
         self.codes().0.into_iter().zip(self.names().map(String::from)).collect()
+    }
+
+    /// The codes of the colours that classes were given.
+    pub(crate) fn given_colours(&self) -> ClassColours {
+        let classes = self.codes().0.into_iter().zip(&self.classes);
+        classes.filter_map(|(code, class)| Some((code, class.color?.0))).collect()
     }
 
     /// The codes of the classes in maps.

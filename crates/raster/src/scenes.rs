@@ -14,7 +14,8 @@ use seamline_model::{Image, InputError, Scene};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::class_names::{ClassNames, plain, spellings};
+use crate::class_colours::ClassColours;
+use crate::class_names::{plain, spellings};
 use crate::endings::{OF_IMAGES as ENDINGS, vector_names};
 use crate::model::network::{self, Filter, Network};
 use crate::read::Scrutiny;
@@ -447,12 +448,26 @@ impl SceneFiles {
         SceneFiles { place, scenes: vec![scene], codes }.with_one_scale(reading)
     }
 
-    /// Refuses annotations that give a class another code than these names do, or than other annotations.
-    pub fn check_codes(&self, mut known: ClassNames) -> Result<(), InputError> {
+    /// Refuses annotations that give a class another code than a legend does, or than other annotations. A class is known
+    /// by its name, or in annotations without names by the colour in their palette.
+    pub fn check_codes(&self, legend: &Legend) -> Result<(), InputError> {
+        let (mut names, mut colours) = (legend.class_names(), legend.given_colours());
+        let codes = Vec::from_iter(names.iter().map(|&(code, _)| code));
         let rasters: Vec<_> = self.scenes.iter().filter_map(|scene| scene.annotations.raster()).collect();
-        let are_named = side_by_side(&rasters, SCENES_AT_ONCE, |it| it.class_names().map(|names| !names.is_empty()))?;
-        let mut named = rasters.iter().zip(are_named).filter(|&(_, is_named)| is_named);
-        named.try_for_each(|(raster, _)| raster.check_codes(&mut known))
+        let meanings = side_by_side(&rasters, SCENES_AT_ONCE, |raster| {
+            let (names, palette) = raster.class_names_or_palette()?;
+            let colours = ClassColours::of_palette(&palette, |code| codes.is_empty() || codes.contains(&code));
+            Ok::<_, InputError>((!names.is_empty(), colours))
+        })?;
+        for (raster, (is_named, own)) in rasters.iter().zip(meanings) {
+            if is_named {
+                raster.check_codes(&mut names)?;
+            }
+            let fix =
+                "recode it so that each colour has one code, or if its codes are right, save it without a palette";
+            colours.join(&own).map_err(|why| InputError::Invalid(format!("{}: {why}; {fix}", raster.name())))?;
+        }
+        Ok(())
     }
 
     /// The same, with a network's scores left as they are.

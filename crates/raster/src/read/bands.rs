@@ -3,6 +3,7 @@
 use seamline_io::Element;
 use seamline_model::{Image, InputError, Pixels, Rect};
 
+use super::flags::Watch;
 use super::{Opened, finite};
 use crate::Nodata;
 use crate::nodata::BandTally;
@@ -85,7 +86,7 @@ impl<'a> BandSink<'a> {
 impl Opened {
     /// Gives `take` each band of a raster of bytes, and says which pixels have data. `None` if it is not stored by bands.
     pub fn each_byte_band(&self, rect: Rect, mut take: impl FnMut(Band<'_>)) -> Result<Option<WithData>, InputError> {
-        let mut tally = None;
+        let (mut tally, mut watch) = (None, Watch::default());
         let mut both = |band: Band<'_>, _, rules: &[Nodata]| {
             if rules != [Nodata::InAll(0.0)] {
                 let tally = tally.get_or_insert_with(|| BandTally::new(rules, rect));
@@ -94,14 +95,22 @@ impl Opened {
                     || tally.add_bytes(band.values, band.stride),
                 );
             }
+            if self.refuses_flags.is_some() {
+                self.isa.run(
+                    #[inline(always)]
+                    || watch.add(band, rect),
+                );
+            }
             take(band);
         };
         let mut sink = BandSink::new(&[Element::U8], &mut both);
         let is_read = self.source.values.each_band(rect, &mut sink)?;
-        if let Some(valid) = sink.mask {
-            return Ok(Some(WithData::These(valid)));
+        if !is_read {
+            return Ok(None);
         }
-        Ok(is_read.then(|| tally.map_or(WithData::UnlessAllZero, |tally| WithData::These(tally.into_valid()))))
+        let valid = sink.mask.or_else(|| tally.map(BandTally::into_valid));
+        self.refuse_flag(watch.found(valid.as_deref().unwrap_or_default()))?;
+        Ok(Some(valid.map_or(WithData::UnlessAllZero, WithData::These)))
     }
 
     /// See [`Image::read_bands`].
@@ -129,6 +138,7 @@ impl Opened {
         let mut sink = BandSink::new(&[], &mut convert);
         if self.source.values.each_band(rect, &mut sink)? {
             pixels.valid = sink.mask.unwrap_or_else(|| tally.expect("a raster has a band").into_valid());
+            self.check_flags(&pixels.values, &pixels.valid, [1, rect.area()])?;
             return self.check_precision(rect, pixels, [1, rect.area()]);
         }
         let mut together = Pixels::default();

@@ -40,16 +40,17 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     }
     // An RGBA picture of 16 bits keeps its four bands, since weights may have been learned with them.
     let has_alpha = layout.bands == 2 || (layout.bands == 4 && layout.element == Element::U8 && png(&head).is_some());
-    let has_unordered_palette = has_unordered_palette(&head);
-    let metadata =
-        Metadata { nodata, has_alpha, has_unordered_palette, ..Metadata::new(layout.bands) }.with_sidecars(place)?;
+    let palette = palette(&head);
+    let has_unordered_palette = super::doubts::is_unordered(&palette);
+    let metadata = Metadata { nodata, has_alpha, has_unordered_palette, palette, ..Metadata::new(layout.bands) }
+        .with_sidecars(place)?;
     file::open(&object, Picture { object: object.clone(), layout }, metadata, None, known, block_store)
 }
 
-fn has_unordered_palette(head: &[u8]) -> bool {
-    let Some(Ok(png)) = png(head) else { return false };
+fn palette(head: &[u8]) -> Vec<[u8; 3]> {
+    let Some(Ok(png)) = png(head) else { return Vec::new() };
     let palette = png.info().palette.as_deref().filter(|_| png.info().color_type == png::ColorType::Indexed);
-    palette.is_some_and(|palette| super::doubts::is_unordered(palette.as_chunks().0))
+    palette.unwrap_or_default().as_chunks().0.to_vec()
 }
 
 /// GDAL puts a JPEG's mask after the end of the image, and then the length of the image.

@@ -4,6 +4,7 @@ use seamline_model::{InputError, Rect};
 use seamline_store::{Lookups, Place};
 
 use super::catalogue::{self, Item};
+use super::stated::Stated;
 use super::vrt::{self, Survey};
 use super::warp::{self, Method, Warp, fitting};
 use super::{Header, Raster, Window, without_links};
@@ -174,8 +175,12 @@ impl Request<'_> {
         if self.target.resamples() && vrt::is_list(&place)? {
             return self.of_survey(&place, &Lookups::default().during(|| Survey::of_list(&place))?, None);
         }
+        self.of_place(place, &Stated::default())
+    }
+
+    fn of_place(&self, place: Place, stated: &Stated) -> Result<Raster, InputError> {
         let pinned = |own: &Header| self.pinned(own, self.target.grid_for([own.clone()].into_iter()).ok()?.as_ref());
-        self.of_one(Raster::on_its_own_grid(place, &pinned)?)
+        self.of_one(Raster::on_its_own_grid(place, &pinned)?.with_stated(stated)?)
     }
 
     fn of_one(&self, raster: Raster) -> Result<Raster, InputError> {
@@ -189,7 +194,7 @@ impl Request<'_> {
         if let [only] = &items[..]
             && matches!(Format::of(&only.file.place.to_string()), Some(Format::Vrt | Format::Zarr))
         {
-            return self.describe(&only.file.place.to_string(), None);
+            return self.of_place(without_links(only.file.place.clone())?, &only.file.stated);
         }
         let survey = |items: &[Item]| {
             let files = Vec::from_iter(items.iter().map(|item| item.file.clone()));
@@ -225,7 +230,8 @@ impl Request<'_> {
             None => self.target.grid_for(survey.outlines()).map_err(|why| place.invalid(why))?,
             known => known,
         };
-        let layers = survey.rasters(place, self.target.resamples(), &|own| self.pinned(own, grid.as_ref()))?;
+        let map = grid.as_ref().filter(|_| self.target.resamples());
+        let layers = survey.rasters(place, map, &|own| self.pinned(own, grid.as_ref()))?;
         self.stack(place, layers, grid.as_ref())
     }
 

@@ -36,9 +36,7 @@ impl Raster {
         // The fourth of four bytes is a band if it is listed, and may be a mask if it is not.
         let has_mask = bands.position(own - 1).is_none() && self.alpha_is_a_mask()? == Some(true);
         let bands = if has_mask { bands.clone().and(own - 1) } else { bands.clone() };
-        let lookups = self.lookups.clone().unwrap_or_default();
-        let source =
-            lookups.during(|| Source::open(&self.place, Some(&self.version), Some(&bands), BlockStore::new()))?;
+        let source = self.source(Some(&self.version), Some(&bands), BlockStore::new())?;
         let is_opaque = !has_mask && self.header.doubts.has_yielding_files;
         let selected = Raster { header: source.header, bands: Some(bands), ..self };
         Ok(selected.viewed(View { alpha: has_mask.then_some(AlphaBand::Mask), is_opaque, ..View::default() }))

@@ -5,7 +5,7 @@ use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use super::{BandSink, Bytes, Header, Raster, Source, Stamped, Values};
+use super::{BandSink, Bytes, Header, OneFile, Raster, Source, Stamped, Values};
 use crate::{Nodata, rects};
 
 /// Three classes in bytes that add up to so much leave no room for a fourth that is certain.
@@ -61,6 +61,8 @@ struct Viewed {
     bands: usize,
     alpha: Option<AlphaBand>,
     blank: Nodata,
+    /// The raster's own, or that which its catalogue states.
+    nodata: Nodata,
 }
 
 struct Framed {
@@ -111,7 +113,8 @@ impl View {
         header
     }
 
-    pub(super) fn apply(self, mut source: Source, place: &Place) -> Source {
+    /// `stated` is a nodata value that only the raster's catalogue has.
+    pub(super) fn apply(self, stated: Nodata, mut source: Source, place: &Place) -> Source {
         let (own, header) = (&source.header, self.header(source.header.clone()));
         let stored_zero = |&[scale, offset]: &[f32; 2]| (-offset / scale).round();
         let zero = stored_zero(&source.scales[0]);
@@ -126,9 +129,13 @@ impl View {
         if let Nodata::InAll(value) = blank {
             source.values.see_through(super::vrt::Blank { value, classes: header.bands });
         }
+        if stated != Nodata::Unset {
+            let (place, values, bands) = (place.clone(), source.values, own.bands);
+            source.values = Box::new(Viewed { place, values, bands, alpha: None, blank: stated, nodata: stated });
+        }
         if self.alpha.is_some() || ![Nodata::Unset, source.values.nodata()].contains(&blank) {
-            let (place, values) = (place.clone(), source.values);
-            source.values = Box::new(Viewed { place, values, bands: own.bands, alpha: self.alpha, blank });
+            let (place, nodata, values) = (place.clone(), source.values.nodata(), source.values);
+            source.values = Box::new(Viewed { place, values, bands: own.bands, alpha: self.alpha, blank, nodata });
         }
         if let Some(frame) = self.frame {
             let (corner, covered) = (frame.corner.map(i64::from), frame.covered_by(own));
@@ -205,12 +212,20 @@ impl Values for Viewed {
         Ok(self.alpha.is_none() && self.values.read_with_alpha(rect, pixels)?)
     }
 
+    fn some_file(&self, area: Rect) -> Result<Option<OneFile<'_>>, InputError> {
+        let Some((frame, read)) = self.values.some_file(area)?.filter(|_| self.alpha.is_none()) else {
+            return Ok(None);
+        };
+        let marked = move |rect, pixels: &mut Pixels| read(rect, pixels).map(|()| self.blank.mark(pixels, self.bands));
+        Ok(Some((frame, Box::new(marked))))
+    }
+
     fn has_doubtful_alpha(&self) -> bool {
         self.alpha.is_none() && self.values.has_doubtful_alpha()
     }
 
     fn nodata(&self) -> Nodata {
-        self.values.nodata()
+        self.nodata
     }
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
@@ -254,6 +269,10 @@ impl Framed {
 }
 
 impl Values for Framed {
+    fn palette(&self) -> &[[u8; 3]] {
+        self.values.palette()
+    }
+
     /// Only codes of classes are framed, and those have few digits.
     fn restore_digits(&self, _: Rect, _: &mut [f64]) -> Result<(), InputError> {
         Ok(())

@@ -24,7 +24,7 @@ pub(crate) const FEW_LABELS: usize = 32;
 
 impl ScoreKind {
     /// A logit so far below the best is no network's opinion, but a mask, such as -9999, -1e9 or minus infinity.
-    pub const MASKED_BELOW: f32 = 9000.0;
+    pub const MASKED_BELOW: f32 = crate::nodata::MASKED_BELOW;
 }
 
 /// How features are made of a network's scores. A weights file keeps it.

@@ -5,7 +5,7 @@ use seamline_model::InputError;
 use seamline_store::Place;
 use serde_json::Value;
 
-use super::resolve;
+use super::{bands, resolve};
 use crate::read::vrt::Listed;
 use crate::read::warp::limits_of;
 use crate::read::{Header, SIDE_MAX};
@@ -84,11 +84,11 @@ impl Item {
         let time = ["datetime", "start_datetime"].iter().find_map(|key| properties[key].as_str());
         let no_time = || invalid("has a datetime that cannot be read; write it as in 2026-05-01T10:00:00Z".into());
         let time = time.map(|text| microseconds(text).ok_or_else(no_time)).transpose()?;
-        let (scales, nodata) = coding(&stated);
+        let file = Listed { place, stated: bands::stated_by(asset, properties, rasters.len() <= 1).into() };
         let grid = grid_of(&stated);
         let footprint = footprint
             .or_else(|| grid.as_ref().map(|it| (Georef { transform: None, ..it.georef.clone() }, it.limits())));
-        Ok(Item { file: Listed { place, scales, nodata }, time, id, grid: grid.map(Box::new), footprint })
+        Ok(Item { file, time, id, grid: grid.map(Box::new), footprint })
     }
 }
 
@@ -109,22 +109,6 @@ fn microseconds(text: &str) -> Option<i64> {
 
 fn numbers(value: &Value) -> Option<Vec<f64>> {
     value.as_array()?.iter().map(Value::as_f64).collect()
-}
-
-/// The scales and the nodata value of the raster extension, in its first form or in that for STAC 1.1.
-fn coding<'a>(stated: &impl Fn(&str) -> &'a Value) -> (Vec<[f32; 2]>, Option<f64>) {
-    let bands = stated("raster:bands").as_array().or(stated("bands").as_array());
-    let bands = bands.map_or(&[Value::Null][..], Vec::as_slice);
-    let number = |band: &Value, key: &str| {
-        let prefixed = format!("raster:{key}");
-        let values = [&band[key], &band[&prefixed], stated(if key == "nodata" { key } else { &prefixed })];
-        values.into_iter().find_map(|value| value.as_f64().or_else(|| value.as_str()?.parse().ok()))
-    };
-    let scale = |band: &Value| [number(band, "scale").unwrap_or(1.0), number(band, "offset").unwrap_or(0.0)];
-    (
-        bands.iter().map(|band| scale(band).map(|it| it as f32)).collect(),
-        bands.iter().find_map(|band| number(band, "nodata")),
-    )
 }
 
 /// That of the projection extension.

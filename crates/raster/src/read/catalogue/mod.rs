@@ -2,6 +2,7 @@
 //!
 //! Only the process that describes a raster reads one. Its files then go into the manifests of ordinary mosaics.
 
+mod bands;
 mod item;
 
 use std::collections::BTreeSet;
@@ -50,7 +51,13 @@ pub(super) fn read(root: &Place, asset: Option<&str>) -> Result<Vec<Item>, Input
         for Found { items: own, links } in found {
             let mut names = own.iter().map(|item| &item.file.place).chain(&links);
             names.try_for_each(|name| reservation.grow(name.to_string().len() as u64 + ENTRY_BYTES, root))?;
-            items.extend(own);
+            for mut item in own {
+                // A million items may each name the same 180 bands.
+                if let Some(last) = items.last().filter(|last: &&Item| last.file.stated == item.file.stated) {
+                    item.file.stated = last.file.stated.clone();
+                }
+                items.push(item);
+            }
             waiting.extend(links.into_iter().filter(|link| seen.insert(link.to_string())));
         }
     }

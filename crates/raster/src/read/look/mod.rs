@@ -96,7 +96,10 @@ impl Raster {
             false if scrutiny == Scrutiny::Trusted && self.header.bands == LABELS_MAX => None,
             false => Some(Blank::Zero),
         };
-        self.viewed(View { blank, ..View::default() }).look_at_scores(are_logits, window, scrutiny)
+        // Which bands are classes is not settled yet.
+        let unsettled = Raster { allows_flags: true, ..self.viewed(View { blank, ..View::default() }) };
+        let scores = unsettled.look_at_scores(are_logits, window, scrutiny)?;
+        Ok(Raster { allows_flags: scrutiny == Scrutiny::Trusted && scores.could_hold_flags(), ..scores })
     }
 
     fn look_at_scores(self, are_logits: bool, window: Option<Rect>, scrutiny: Scrutiny) -> Result<Raster, InputError> {

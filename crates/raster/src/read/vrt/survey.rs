@@ -1,4 +1,4 @@
-//! The GeoTIFFs of a list or a catalogue, each opened once. Those that share a grid make one mosaic.
+//! The GeoTIFFs of a list or a catalogue, each opened once. Those that share a grid make one mosaic, or else a [few](stacking).
 
 use std::sync::{Arc, Mutex};
 
@@ -7,22 +7,22 @@ use seamline_model::{InputError, Rect};
 use seamline_store::{Lookups, Place, Stamp};
 
 use super::plan::{Alpha, Bands, Demands, Piece, Plan};
-use super::{Needs, alpha_of, checks_at_once, list, look_around, names, open_file, unquoted, version_of};
+use super::{Needs, alpha_of, checks_at_once, list, look_around, names, open_file, stacking, unquoted, version_of};
 use crate::read::placing::RESAMPLING_FLAGS;
 use crate::read::scratch::BlockStore;
+use crate::read::stated::Stated;
+use crate::read::warp::fitting;
 use crate::read::{Header, Raster, Source, Window};
 use crate::{Georef, Nodata, side_by_side};
 
-/// Each grid takes a kilobyte or two of a job's description, and is looked at for each tile.
+/// Each layer takes a kilobyte or two of a job's description, and is looked at for each tile.
 const GRIDS_MAX: usize = 4096;
 
-/// A file, and what a catalogue says of its numbers. That counts where the file itself says nothing.
+/// A file, and what a catalogue says of it.
 #[derive(Clone)]
 pub(in crate::read) struct Listed {
     pub place: Place,
-    /// The scale and the offset of each band, or of all.
-    pub scales: Vec<[f32; 2]>,
-    pub nodata: Option<f64>,
+    pub stated: Arc<Stated>,
 }
 
 /// Files that are alike in all but their grids.
@@ -50,28 +50,23 @@ struct Checked {
     naming: Arc<names::Naming>,
 }
 
-/// The files of one grid, each with the row and the column of its corner in the first.
+/// Some files of one grid, each with the row and the column of its corner in the first.
 type Layer<'a> = Vec<(&'a Checked, [i64; 2])>;
 
 impl From<Place> for Listed {
     fn from(place: Place) -> Listed {
-        Listed { place, scales: Vec::new(), nodata: None }
+        Listed { place, stated: Arc::default() }
     }
 }
 
 impl Listed {
-    fn scales_of(&self, file: &Source) -> Vec<[f32; 2]> {
-        match self.scales[..] {
-            _ if file.scales.iter().any(|&scale| scale != [1.0, 0.0]) => file.scales.clone(),
-            [scale] => vec![scale; file.scales.len()],
-            // A catalogue counts an alpha band too.
-            _ => self.scales.get(..file.scales.len()).unwrap_or(&file.scales).to_vec(),
-        }
-    }
-
-    fn nodata_of(&self, file: &Source) -> Nodata {
-        let element = file.values.element().filter(|_| file.values.nodata() == Nodata::Unset);
-        element.map_or(Nodata::Unset, |element| Nodata::declared(self.nodata, element.size() == 1).stored_as(element))
+    /// Opens it as if it said what its catalogue says, and gives a nodata value that only the catalogue has.
+    fn open(&self, block_store: &BlockStore) -> Result<(Source, Nodata), InputError> {
+        let mut file = open_file(&self.place, None, None, block_store.clone())?;
+        let stated = self.stated.beyond(&file);
+        stated.complete(&mut file, None);
+        let nodata = stated.nodata_of(&file);
+        Ok((file, nodata))
     }
 }
 
@@ -110,16 +105,15 @@ impl Survey {
             || list.invalid("it names no files; give a pattern such as 'tiles/*.tif', or a list with one file a line");
         look_around(files.iter().map(|file| &file.place));
         let (first, block_store) = (files.first().ok_or_else(none)?, BlockStore::new());
-        let opened = open_file(&first.place, None, None, block_store.clone())?;
-        let (scales, model) = (first.scales_of(&opened), opened.header);
+        let (Source { scales, header: model, .. }, _) = first.open(&block_store)?;
         let all_bands = (0..model.bands).map(|band| (band, band)).collect();
         let (namings, crss) = (names::Namings::default(), Mutex::new(Vec::<Arc<Georef>>::new()));
         let as_in_a_vrt = Demands { uses_mask: true, ..Demands::default() };
         let checked = side_by_side(&files, checks_at_once(Some(&first.place)), |listed| {
             let (place, first) = (&listed.place, &first.place);
-            let file = open_file(place, None, None, block_store.clone())?;
+            let (file, nodata) = listed.open(&block_store)?;
             let header = &file.header;
-            if (header.bands, header.is_byte, header.is_whole, &listed.scales_of(&file))
+            if (header.bands, header.is_byte, header.is_whole, &file.scales)
                 != (model.bands, model.is_byte, model.is_whole, &scales)
             {
                 let fix = "give only files that are alike";
@@ -142,7 +136,7 @@ impl Survey {
                 is_wide: header.is_wide,
                 stamp: file.version.stamp,
                 change_times: file.version.change_times.stamp(),
-                nodata: listed.nodata_of(&file),
+                nodata,
                 alpha: alpha_of(&file, &as_in_a_vrt, &all_bands),
                 needs: Needs::of(&file, model.bands, model.bands),
                 naming: namings.of(header),
@@ -158,11 +152,11 @@ impl Survey {
 
     /// The plan of files that must all be on one grid.
     pub(super) fn only_plan(&self, list: &Place) -> Result<(Plan, Needs), InputError> {
-        self.plan(&self.layers(list, false)?[0], list)
+        self.plan(&self.layers(list, None)?[0], list)
     }
 
-    /// A mosaic for each grid, from the lowest up. Unless they `may_differ`, there must be only one.
-    pub fn rasters(&self, list: &Place, may_differ: bool, window: Window) -> Result<Vec<Raster>, InputError> {
+    /// A mosaic for each layer, from the lowest up. Unless they are resampled to a `map`, there must be only one.
+    pub fn rasters(&self, list: &Place, map: Option<&Header>, window: Window) -> Result<Vec<Raster>, InputError> {
         let raster = |layer: &Layer| {
             let ((plan, needs), lookups) = (self.plan(layer, list)?, Lookups::default());
             let window = window(&plan.header);
@@ -172,29 +166,47 @@ impl Survey {
             let raster = Raster::of(list.clone(), Source { reading_bytes, stored_bytes, block_pixels, ..source });
             Ok(Raster { lookups: Some(lookups), ..raster })
         };
-        let rasters = self.layers(list, may_differ).and_then(|layers| side_by_side(&layers, 16, raster));
+        let rasters = self.layers(list, map).and_then(|layers| side_by_side(&layers, 16, raster));
         rasters.map_err(|why| unquoted(list, why))
     }
 
-    /// Each grid has the place of its last file.
-    fn layers(&self, list: &Place, may_differ: bool) -> Result<Vec<Layer<'_>>, InputError> {
-        let mut layers = Vec::<Layer>::new();
+    /// From the lowest up. Files may lie on several grids only if they are resampled to that of a `map`.
+    fn layers(&self, list: &Place, map: Option<&Header>) -> Result<Vec<Layer<'_>>, InputError> {
+        let too_many = |what: &str| {
+            let fix = "label it in parts, or write its files on fewer grids, as with gdalwarp -tap";
+            list.invalid(format!("its files lie {what}; {fix}"))
+        };
+        // The number of each grid and its first file, with the grid that was met last at the end.
+        let (mut grids, mut files) = (Vec::<(usize, &Checked)>::new(), Vec::new());
         for file in &self.files {
-            let fits = |(number, layer): (usize, &Layer)| Some((number, layer[0].0.corner_of(file).ok()?));
-            let (mut layer, corner) = match layers.iter().enumerate().rev().find_map(fits) {
-                Some((number, corner)) => (layers.remove(number), corner),
+            let fits = |(at, (_, first)): (usize, &(usize, &Checked))| Some((at, first.corner_of(file).ok()?));
+            let (grid, [top, left]) = match grids.iter().enumerate().rev().find_map(fits) {
+                Some((at, corner)) => (grids.remove(at), corner),
                 None => {
-                    (Vec::new(), self.check_new_grid(list, file, may_differ || layers.is_empty()).map(|()| [0; 2])?)
+                    self.check_new_grid(list, file, map.is_some() || grids.is_empty())?;
+                    ((grids.len(), file), [0; 2])
                 }
             };
-            layer.push((file, corner));
-            layers.push(layer);
-            if layers.len() > GRIDS_MAX {
-                let fix = "label it in parts, or write its files on fewer grids, as with gdalwarp -tap";
-                return Err(list.invalid(format!("its files lie on more than {GRIDS_MAX} different grids; {fix}")));
+            grids.push(grid);
+            if grids.len() > GRIDS_MAX {
+                return Err(too_many(&format!("on more than {GRIDS_MAX} different grids")));
             }
+            let span = [[top, left], [top + file.extent.height as i64, left + file.extent.width as i64]];
+            files.push(stacking::File { grid: grid.0, span, footprint: Vec::new() });
         }
-        Ok(layers)
+        // If each grid's files follow one another, it does not matter which of them overlap.
+        if let Some(map) = map.filter(|_| !files.is_sorted_by_key(|file| file.grid)) {
+            let footprints = fitting::footprints(self.outlines(), map);
+            files.iter_mut().zip(footprints).for_each(|(file, footprint)| file.footprint = footprint);
+        }
+        let layers = stacking::layers(&files, GRIDS_MAX);
+        let layers =
+            layers.ok_or_else(|| too_many(&format!("in more than {GRIDS_MAX} layers of alternating grids")))?;
+        let layer = |places: Vec<usize>| {
+            let corner = |place: usize| [0, 1].map(|axis| files[place].span[0][axis] - files[places[0]].span[0][axis]);
+            places.iter().map(|&place| (&self.files[place], corner(place))).collect()
+        };
+        Ok(layers.into_iter().map(layer).collect())
     }
 
     /// Refuses a file whose grid no earlier one has, unless that `is_allowed` and the file says where it lies.

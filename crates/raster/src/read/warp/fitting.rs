@@ -30,6 +30,12 @@ const ROUND_TRIP_METRES: f64 = 10.0;
 const OUTLINE_METRES: f64 = 2e3;
 const INSIDE_METRES: f64 = 2e5;
 
+/// The period of a longitude.
+const DEGREES: f64 = 360.0;
+
+/// Between the points of its outline, a file in another CRS bulges by less than this part of its size.
+const FOOTPRINT_MARGIN: f64 = 1.0 / 64.0;
+
 /// From a grid to another CRS.
 pub(in crate::read) struct Way {
     projection: Projection,
@@ -65,18 +71,20 @@ impl Header {
         self.pixel_metres().unwrap_or(1.0)
     }
 
-    /// Points all around some of its pixels, and a few among them. The first is in the middle.
-    fn points_of(&self, rect: Rect) -> Vec<[f64; 2]> {
+    /// Points all around some of its pixels, in their order, and a few among them. The first of those is in the middle.
+    fn points_of(&self, rect: Rect) -> [Vec<[f64; 2]>; 2] {
         let metres = rect.height.max(rect.width) as f64 * self.metres();
         let shares = |steps: usize| (0..=steps).map(move |step| step as f64 / steps as f64);
-        let outline = shares(((metres / OUTLINE_METRES) as usize).clamp(4, 512));
-        let outline = outline.flat_map(|share| [[0.0, share], [1.0, share], [share, 0.0], [share, 1.0]]);
+        let along = shares(((metres / OUTLINE_METRES) as usize).clamp(4, 512));
+        let on_side =
+            |side: usize, share: f64| [[0.0, share], [share, 1.0], [1.0, 1.0 - share], [1.0 - share, 0.0]][side];
+        let outline = (0..4).flat_map(|side| along.clone().map(move |share| on_side(side, share)));
         let inside = shares(((metres / INSIDE_METRES) as usize).clamp(1, 32));
         let inside = inside.clone().flat_map(|down| inside.clone().map(move |across| [down, across]));
         let point = |[down, across]: [f64; 2]| {
             self.point_at([rect.top as f64 + down * rect.height as f64, rect.left as f64 + across * rect.width as f64])
         };
-        [[0.5; 2]].into_iter().chain(outline).chain(inside).map(point).collect()
+        [outline.map(point).collect(), [[0.5; 2]].into_iter().chain(inside).map(point).collect()]
     }
 
     /// The least and the greatest x and y of its corners.
@@ -111,10 +119,75 @@ impl Way {
             let image = self.projection.there(point)?;
             grid.is_near(self.projection.back(image)?, point, self.projection.periods[0], pixels).then_some(image)
         };
-        let images = grid.points_of(rect).into_iter().map(image).collect::<Option<Vec<_>>>()?;
-        let middle = near.map_or(images[0][0], |near| unwound(images[0][0], near, self.period()));
-        Some(limits_of(images.into_iter().map(|[x, y]| [unwound(x, middle, self.period()), y])))
+        let [outline, inside] =
+            grid.points_of(rect).map(|points| points.into_iter().map(image).collect::<Option<Vec<_>>>());
+        let (mut outline, inside) = (outline?, inside?);
+        let Some(period) = self.period() else { return Some(limits_of(outline.into_iter().chain(inside))) };
+        // An outline may span a whole turn, so each point is taken near the one before.
+        for at in 1..outline.len() {
+            outline[at][0] = unwound(outline[at][0], outline[at - 1][0], Some(period));
+        }
+        let [west, east] = limits_of(outline.iter().copied()).map(|[x, _]| x);
+        let (middle, is_around_a_pole) =
+            (west.midpoint(east), (outline.last()?[0] - outline[0][0]).abs() > period / 2.0);
+        let wanted = near.unwrap_or(if is_around_a_pole { 0.0 } else { inside[0][0] });
+        let inside = inside.into_iter().map(|[x, y]| [unwound(x, middle, Some(period)), y]);
+        let [[west, south], [east, north]] = limits_of(outline.into_iter().chain(inside));
+        if is_around_a_pole {
+            let pole = (period == DEGREES).then_some((DEGREES / 4.0).copysign(south + north));
+            let edges = [[wanted - period / 2.0, south], [wanted + period / 2.0, north]];
+            return Some(limits_of(edges.into_iter().chain(pole.map(|y| [wanted, y]))));
+        }
+        let turn = period * ((wanted - middle) / period).round();
+        Some([[west + turn, south], [east + turn, north]])
     }
+}
+
+/// The way from each CRS that has been met to one other.
+#[derive(Default)]
+struct Ways(Vec<(Georef, Way)>);
+
+impl Ways {
+    fn of(&mut self, outline: &Header, crs: &Georef) -> Result<&Way, String> {
+        let own = Georef { transform: None, ..outline.georef.clone() };
+        let known = self.0.iter().position(|(known, _)| *known == own).unwrap_or(self.0.len());
+        if known == self.0.len() {
+            self.0.push((own, Way::new(outline, crs)?));
+        }
+        Ok(&self.0[known].1)
+    }
+}
+
+/// The ends of the shortest stretch that holds these spans of an x that repeats. If the spans' own numbers give one that
+/// is within `slack` of that, it is this one, and otherwise it begins in the usual range.
+fn shortest_stretch(spans: &[[f64; 2]], period: f64, slack: f64) -> [f64; 2] {
+    let usual = |&[west, east]: &[f64; 2]| [west, east].map(|x| x - period * ((west + slack) / period + 0.5).floor());
+    let mut turned = Vec::from_iter(spans.iter().map(usual));
+    turned.sort_by(|one, other| one[0].total_cmp(&other[0]));
+    let mut reached = turned.iter().map(|[_, east]| east - period).fold(f64::MIN, f64::max);
+    let mut shortest = [-period / 2.0, period / 2.0];
+    for [west, east] in turned {
+        if reached + period - west < shortest[1] - shortest[0] - slack {
+            shortest = [west, reached + period];
+        }
+        reached = reached.max(east);
+    }
+    let [[west, _], [_, east]] = limits_of(spans.iter().copied());
+    if east - west <= shortest[1] - shortest[0] + slack { [west, east] } else { shortest }
+}
+
+/// For each of some placed rasters, the pixels of a map in which it may show.
+pub(in crate::read) fn footprints(
+    outlines: impl Iterator<Item = Header>,
+    map: &Header,
+) -> impl Iterator<Item = Vec<Rect>> {
+    let mut ways = Ways::default();
+    outlines.map(move |outline| {
+        let Ok(way) = ways.of(&outline, &map.georef) else { return vec![map.extent()] };
+        let margin = if outline.georef.crs_differs(&map.georef).is_some() { FOOTPRINT_MARGIN } else { 0.0 };
+        // Only the centres of the map's pixels count, so that files which merely touch do not overlap.
+        surroundings(&outline, map, way, margin, 0.5 - 2.0 * ERROR_MAX)
+    })
 }
 
 /// The smallest grid in a CRS that holds all these, with square pixels whose edges are at multiples of their size.
@@ -123,20 +196,21 @@ pub(in crate::read) fn grid_around(
     crs: &Georef,
     resolution: f64,
 ) -> Result<Header, String> {
-    let (mut ways, mut corners) = (Vec::<(Georef, Way)>::new(), Vec::<[f64; 2]>::new());
+    let (mut ways, mut boxes, mut period) = (Ways::default(), Vec::new(), None);
     for outline in outlines {
-        let own = Georef { transform: None, ..outline.georef.clone() };
-        if !outline.is_placed() || own == Georef::default() {
+        if !outline.is_placed() || (outline.georef.crs.is_none() && outline.georef.keys.is_none()) {
             return Err("it has no CRS or no transform; give it a georeference".into());
         }
-        if ways.iter().all(|(known, _)| *known != own) {
-            ways.push((own.clone(), Way::new(&outline, crs).map_err(no_way)?));
-        }
-        let (_, way) = ways.iter().find(|(known, _)| *known == own).expect("it has been put in");
-        let limits = way.limits(&outline, outline.extent(), corners.first().map(|corner| corner[0]));
-        corners.extend(limits.ok_or("it reaches beyond the world that its own CRS or --crs can show; choose another")?);
+        let way = ways.of(&outline, crs).map_err(no_way)?;
+        let limits = way.limits(&outline, outline.extent(), None);
+        boxes.push(limits.ok_or("it reaches beyond the world that its own CRS or --crs can show; choose another")?);
+        period = way.period();
     }
-    let [least, most] = limits_of(corners);
+    let [mut least, mut most] = limits_of(boxes.iter().flatten().copied());
+    if let Some(period) = period {
+        let spans = Vec::from_iter(boxes.iter().map(|corners| corners.map(|[x, _]| x)));
+        [least[0], most[0]] = shortest_stretch(&spans, period, PIXELS_APART_MAX * resolution);
+    }
     let [left, bottom] = least.map(|it| (it / resolution + PIXELS_APART_MAX).floor());
     let [right, top] = most.map(|it| (it / resolution - PIXELS_APART_MAX).ceil());
     let (height, width) = ((top - bottom).max(1.0), (right - left).max(1.0));
@@ -163,7 +237,7 @@ pub(super) fn fit(source: &Header, grid: &Header, method: Method) -> Result<Fitt
     way.projection.check_needs_no_grid(grid.metres()).map_err(no_way)?;
     let round_trip_pixels = 0.5 + ROUND_TRIP_METRES / grid.metres();
     let fitter = Fitter { source, grid, projection: &way.projection, method, round_trip_pixels };
-    let near = surroundings(source, grid, &way);
+    let near = surroundings(source, grid, &way, 1.0 / 16.0, 0.0);
     let is_near = |rect: &Rect| near.iter().any(|near| near.intersection(*rect).is_some());
     let mut waiting = Vec::from_iter(rects::parts(grid.extent(), PATCH_SIDE_MAX, PATCH_SIDE_MAX).filter(is_near));
     let mut patches = Vec::new();
@@ -178,6 +252,10 @@ pub(super) fn fit(source: &Header, grid: &Header, method: Method) -> Result<Fitt
         return Err("the map reaches far along the edge of the world that one of the two CRSs can show; choose a \
                     smaller or coarser grid, or another CRS"
             .into());
+    }
+    // A projection may well stretch a pixel that far at a pole.
+    if !patches.is_empty() && patches.iter().all(|patch| patch.reach.contains(&(REACH_MAX << POINT_BITS))) {
+        return Err(format!("the map's pixels are over {REACH_MAX} times as wide as its own; choose a finer grid"));
     }
     Ok(Fitted { lattice: Lattice(patches), datum_change: way.projection.datum_change().map(String::from) })
 }
@@ -195,16 +273,17 @@ fn way_between(source: &Header, grid: &Header) -> Result<Way, String> {
     Projection::new(&source.georef, &grid.georef, around).map(|projection| Way { projection })
 }
 
-/// The parts of the map beyond which the source cannot show.
-fn surroundings(source: &Header, grid: &Header, way: &Way) -> Vec<Rect> {
+/// The parts of the map beyond which the source cannot show, with a `margin` of some part of its size, less so many
+/// pixels on each side.
+fn surroundings(source: &Header, grid: &Header, way: &Way, margin: f64, inset: f64) -> Vec<Rect> {
     let Some([least, most]) = way.limits(source, source.extent(), Some(grid.middle()[0])) else {
         return vec![grid.extent()];
     };
-    let margin = (most[0] - least[0]).max(most[1] - least[1]) / 16.0;
+    let margin = (most[0] - least[0]).max(most[1] - least[1]) * margin;
     let part = |shift: f64| {
         let (xs, ys) = ([least[0] - margin + shift, most[0] + margin + shift], [least[1] - margin, most[1] + margin]);
         let [least, most] = limits_of(xs.into_iter().flat_map(|x| ys.map(|y| grid.georef.pixel_at(x, y))).flatten());
-        rect_around(least, most, grid.extent())
+        rect_around(least.map(|at| at + inset), most.map(|at| at - inset), grid.extent())
     };
     turns(way.period()).filter_map(part).collect()
 }
@@ -216,16 +295,32 @@ pub(in crate::read) fn turns(period: Option<f64>) -> impl Iterator<Item = f64> {
 
 impl Fitter<'_> {
     /// The source's coordinates of a pixel's centre, unless that is beyond either world.
-    fn locate(&self, y: u64, x: u64) -> Option<[f64; 2]> {
-        let centre = self.grid.point_at([y as f64 + 0.5, x as f64 + 0.5]);
+    fn locate(&self, [y, x]: [f64; 2]) -> Option<[f64; 2]> {
+        let centre = self.grid.point_at([y + 0.5, x + 0.5]);
         let found = self.projection.back(centre)?;
         let back = self.projection.there(found)?;
         self.grid.is_near(back, centre, self.projection.periods[1], self.round_trip_pixels).then_some(found)
     }
 
+    /// How far the source's position moves with one of the map's rows or columns, at a rectangle's corner. A tear may lie
+    /// on one side of that, so the shorter of the two steps counts.
+    fn step_at(&self, rect: Rect, axis: usize) -> Option<[f64; 2]> {
+        let corner = [rect.top as f64, rect.left as f64];
+        let [x, y] = self.locate(corner)?;
+        let from = self.source.georef.pixel_at(x, y)?;
+        let step = |side: f64| {
+            let [other_x, other_y] =
+                self.locate([0, 1].map(|own| corner[own] + if own == axis { side } else { 0.0 }))?;
+            let to = self.source.georef.pixel_at(unwound(other_x, x, self.projection.periods[0]), other_y)?;
+            Some([0, 1].map(|own| (to[own] - from[own]) / side))
+        };
+        let length = |step: &[f64; 2]| step[0].hypot(step[1]);
+        [-0.5, 0.5].into_iter().filter_map(step).min_by(|one, other| length(one).total_cmp(&length(other)))
+    }
+
     /// Those that show the source in `rect`, or `None` if it has to be split.
     fn patches_for(&self, rect: Rect) -> Option<Vec<Patch>> {
-        let at = |y: usize, x: usize| ([y, x], self.locate(rect.top + y as u64, rect.left + x as u64));
+        let at = |y: usize, x: usize| ([y, x], self.locate([rect.top as f64 + y as f64, rect.left as f64 + x as f64]));
         let nodes = stops(rect.height).flat_map(|y| stops(rect.width).map(move |x| (y, x)));
         let between = |side: usize| [side / 8, side / 2, side - 1 - side / 8];
         let probes = between(rect.height).into_iter().flat_map(|y| between(rect.width).map(|x| (y, x)));
@@ -259,7 +354,9 @@ impl Fitter<'_> {
         let mut patch = Patch { rect, shown: rect, nodes, reach: [0; 2] };
         let plane = patch.plane(rect);
         // The source's rows and columns that one of the map's pixels spans.
-        let spans = [0, 1].map(|axis| plane.steps[0][axis].hypot(plane.steps[1][axis]));
+        let own_step = |axis: usize| ([rect.height, rect.width][axis] == 1).then(|| self.step_at(rect, axis)).flatten();
+        let steps = [0, 1].map(|axis| own_step(axis).unwrap_or(plane.steps[axis]));
+        let spans = [0, 1].map(|axis| steps[0][axis].hypot(steps[1][axis]));
         let is_close = |&([y, x], position): &([usize; 2], [f64; 2])| {
             let own =
                 in_pixels(patch.lines(rect.top + y as u64).map(|line| line.at(patch.column(rect.left + x as u64))));

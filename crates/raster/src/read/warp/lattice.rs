@@ -22,7 +22,7 @@ pub(super) const PATCH_SIDE_MAX: usize = 1 << 20;
 /// No node lies further from the source's corner, in pixels.
 pub(super) const NODE_MAX: f64 = (1u64 << 36) as f64;
 /// No pixel takes in those that are further from its position.
-pub(super) const REACH_MAX: u32 = 64;
+pub(super) const REACH_MAX: u32 = 1 << 15;
 
 /// A bicubic polynomial is nowhere larger than so many times its greatest value at the [stops].
 const BETWEEN_STOPS: f64 = 3.0;

@@ -5,10 +5,13 @@
 //! What is settled about a raster, such as its bands and which pixels are holes, is settled for each layer before it is
 //! resampled. journal/resampling-as-it-is-read.md has the reasons.
 
+mod coarse;
 pub(super) mod fitting;
 mod lattice;
 mod painting;
 mod reader;
+mod shares;
+mod signs;
 
 use std::sync::Arc;
 
@@ -119,6 +122,8 @@ impl Warp {
             fetching: None,
             bands: None,
             view: Default::default(),
+            stated: Default::default(),
+            allows_flags: false,
             lookups: None,
             is_unpinned: false,
             version: Version { warp: Some(self.clone().into()), ..Version::new(Stamp::of(&(self.size, stamps))) },
@@ -157,6 +162,8 @@ impl Warp {
             header.doubts.has_unordered_palette |= doubts.has_unordered_palette;
         }
         header.has_holes |= !self.is_covered;
+        // The means of booleans are probabilities that no byte holds.
+        header.is_byte &= !(self.method == Method::Bilinear && self.layers[0].raster.view.is_unrounded);
         Header { height: self.size[0], width: self.size[1], georef: self.georef.clone(), ..header }
     }
 

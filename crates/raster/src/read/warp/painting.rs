@@ -9,6 +9,7 @@ use seamline_model::Rect;
 use seamline_model::simd::Simd;
 
 use super::lattice::{POINT_BITS, Patch, Position};
+use super::signs;
 use crate::rects;
 
 /// The bits after the point of a position that count.
@@ -21,9 +22,6 @@ const WHOLE: u32 = 1 << (2 * FRACTION_BITS);
 const SQUARE_SIDE: usize = 16;
 const SQUARE: usize = SQUARE_SIDE * SQUARE_SIDE;
 const TAPS_OF_A_FULL_SQUARE: usize = 64;
-
-/// A float beyond this, such as the logit that rules a class out, is a sign and no amount. It is never mixed.
-const SIGN_MIN: f32 = 1e8;
 
 /// The bands of a rectangle.
 pub(super) struct Bands<T> {
@@ -60,13 +58,16 @@ struct Regular {
 }
 
 /// What a band holds.
-pub(super) trait Value: bytemuck::Pod + Default + PartialEq {
+pub(super) trait Value: bytemuck::Pod + Default + PartialOrd + Into<f32> {
     /// Of values, each after its weight.
     fn mean(terms: impl IntoIterator<Item = (u32, Self)>) -> Self;
 
-    fn is_a_sign(self) -> bool;
-
     fn rounded(self) -> Self;
+
+    fn nearest_to(value: f32) -> Self;
+
+    /// It stops at the greatest value.
+    fn plus(self, other: Self) -> Self;
 }
 
 impl Value for u8 {
@@ -80,13 +81,18 @@ impl Value for u8 {
     }
 
     #[inline(always)]
-    fn is_a_sign(self) -> bool {
-        false
+    fn rounded(self) -> u8 {
+        self
     }
 
     #[inline(always)]
-    fn rounded(self) -> u8 {
-        self
+    fn nearest_to(value: f32) -> u8 {
+        value.round() as u8
+    }
+
+    #[inline(always)]
+    fn plus(self, other: u8) -> u8 {
+        self.saturating_add(other)
     }
 }
 
@@ -101,13 +107,18 @@ impl Value for f32 {
     }
 
     #[inline(always)]
-    fn is_a_sign(self) -> bool {
-        self.abs() >= SIGN_MIN
+    fn rounded(self) -> f32 {
+        self.round()
     }
 
     #[inline(always)]
-    fn rounded(self) -> f32 {
-        self.round()
+    fn nearest_to(value: f32) -> f32 {
+        value
+    }
+
+    #[inline(always)]
+    fn plus(self, other: f32) -> f32 {
+        self + other
     }
 }
 
@@ -209,13 +220,13 @@ impl Square {
         }
     }
 
-    /// The same for a band that has signs. A pixel keeps its own, and takes its own value for those of others.
-    fn mix_around_signs<T: Value>(&self, taps: usize, plane: &[T], onto: &mut [T]) {
+    /// The same for a band that has [signs](super::signs). A pixel keeps its own, and takes its own value for those of others.
+    fn mix_around_signs<T: Value>(&self, taps: usize, plane: &[T], is_a_sign: &[bool], onto: &mut [T]) {
         for (&[place, nearest], taps) in self.places.iter().zip(self.taps.chunks_exact(taps)) {
             let own = plane[nearest as usize];
             let amount =
-                |tap: &Tap| (tap.weight, Some(plane[tap.at as usize]).filter(|it| !it.is_a_sign()).unwrap_or(own));
-            onto[place as usize] = if own.is_a_sign() { own } else { T::mean(taps.iter().map(amount)) };
+                |tap: &Tap| (tap.weight, if is_a_sign[tap.at as usize] { own } else { plane[tap.at as usize] });
+            onto[place as usize] = if is_a_sign[nearest as usize] { own } else { T::mean(taps.iter().map(amount)) };
         }
     }
 }
@@ -280,8 +291,8 @@ struct Painter<'a, T> {
     axes: [Axis; 2],
     /// Empty if all of the window has data.
     valid: &'a [bool],
-    /// The bands that are not all 0, and whether each has signs.
-    present: Vec<(usize, bool)>,
+    /// The bands that are not all 0, and the signs of each.
+    present: Vec<(usize, Vec<bool>)>,
     rounds: bool,
     square: Square,
     regular: Regular,
@@ -356,12 +367,12 @@ impl<T: Value> Painter<'_, T> {
             first.max(0) as usize..(last + 1).min(length) as usize
         });
         let square = &self.square;
-        for &(band, has_signs) in self.present.iter().filter(|&&(band, _)| !self.is_zero_in(band, &spans)) {
+        for &(band, ref signs) in self.present.iter().filter(|&&(band, _)| !self.is_zero_in(band, &spans)) {
             let (plane, own) = (&self.source.planes[band], &mut onto.planes[band]);
             own.resize(onto.rect.area(), T::default());
             match taps {
                 1 => square.places.iter().for_each(|&[place, nearest]| own[place as usize] = plane[nearest as usize]),
-                _ if has_signs => square.mix_around_signs(taps, plane, own),
+                _ if !signs.is_empty() => square.mix_around_signs(taps, plane, signs, own),
                 _ => square.mix(taps, plane, own),
             }
             if self.rounds {
@@ -384,17 +395,15 @@ pub(super) fn paint<S: Simd, T: Value>(
     part: Rect,
     source: &Bands<T>,
     is_whole: bool,
+    holds_logits: bool,
     onto: &mut Bands<T>,
 ) {
     let window = source.rect;
     let axes =
         [Axis::new(window.top, window.height, patch.reach[0]), Axis::new(window.left, window.width, patch.reach[1])];
-    let mut present = Vec::new();
-    for (band, plane) in source.planes.iter().enumerate().filter(|(_, plane)| !plane.is_empty()) {
-        present.push((band, plane.iter().fold(false, |any, value| any | value.is_a_sign())));
-    }
+    let present = signs::of_bands(source, holds_logits && !is_whole);
     let may_be_regular =
-        !S::PLAIN && axes.iter().all(|axis| axis.reach == ONE) && present.iter().all(|(_, has_signs)| !has_signs);
+        !S::PLAIN && axes.iter().all(|axis| axis.reach == ONE) && present.iter().all(|(_, signs)| signs.is_empty());
     let mut painter = Painter {
         source,
         axes,

@@ -6,9 +6,10 @@ use seamline_io::Element;
 use seamline_model::planes::transpose;
 use seamline_model::{Image, InputError, Pixels, Rect, vectorised};
 
+use super::coarse::{Averager, is_coarse};
 use super::lattice::{Patch, split};
 use super::painting::{Bands, Value, is_zero, paint};
-use super::{Layer, Method, Warp};
+use super::{Layer, Method, Warp, shares};
 use crate::manifest::{self, Recent};
 use crate::read::blocks::reading_again;
 use crate::read::{Band, BandSink, Bytes, Header, Opened, TILE_SIDE, Values, WithData};
@@ -133,19 +134,36 @@ impl Reader {
     }
 
     fn bands<T: Stored>(&self, rect: Rect) -> Result<Bands<T>, InputError> {
+        let mut bands = self.means::<T>(rect, self.header.is_whole)?;
+        let is_mixed = || self.touching(rect).any(|(_, _, patch, _)| patch.reach != [0; 2]);
+        if self.warp.layers[0].raster.has_whole_probabilities() && is_mixed() {
+            vectorised!(crate::isa(), _S => shares::refine(&mut bands, |part| self.means(part, false)))?;
+        }
+        Ok(bands)
+    }
+
+    fn means<T: Stored>(&self, rect: Rect, is_whole: bool) -> Result<Bands<T>, InputError> {
         let mut bands = Bands { rect, planes: vec![Vec::new(); self.header.bands], valid: vec![false; rect.area()] };
-        let pixels_max = WINDOW_BYTES_MAX / (self.header.bands * size_of::<T>());
+        let (pixels_max, holds_logits) =
+            (WINDOW_BYTES_MAX / (self.header.bands * size_of::<T>()), self.warp.holds_logits);
         for (number, layer, patch, part) in self.touching(rect) {
-            for (part, window) in windows(patch, part, layer.raster.header.extent(), pixels_max) {
-                let row = |y: u64| &bands.valid[rects::index(rect, y, part.left)..][..part.width];
-                if (part.top..part.bottom()).all(|y| !row(y).contains(&false)) {
-                    continue;
-                }
+            let extent = layer.raster.header.extent();
+            let read = |window: Rect| {
                 let opened = self.opened(number)?;
-                if !opened.is_void(window)? {
-                    // Windows overlap, so no block is ever read just once.
-                    let source = reading_again(|| T::read(&opened, window))?;
-                    vectorised!(opened.isa, S => paint::<S, T>(patch, part, &source, self.header.is_whole, &mut bands));
+                // Windows overlap, so no block is ever read just once.
+                (!opened.is_void(window)?).then(|| reading_again(|| T::read(&opened, window))).transpose()
+            };
+            if is_coarse(patch) {
+                Averager { extent, read: &read, pixels_max, is_whole, holds_logits }.paint(patch, part, &mut bands)?;
+                continue;
+            }
+            for (part, window) in windows(patch, part, extent, pixels_max) {
+                let row = |y: u64| &bands.valid[rects::index(rect, y, part.left)..][..part.width];
+                if (part.top..part.bottom()).any(|y| row(y).contains(&false))
+                    && let Some(source) = read(window)?
+                {
+                    let isa = self.opened(number)?.isa;
+                    vectorised!(isa, S => paint::<S, T>(patch, part, &source, is_whole, holds_logits, &mut bands));
                 }
             }
         }
@@ -155,9 +173,9 @@ impl Reader {
     /// Gives the values pixel by pixel, and says which pixels have data.
     fn interleave<T: Stored, U: From<T> + Copy>(&self, rect: Rect, values: &mut [U]) -> Result<Vec<bool>, InputError> {
         let Bands { planes, valid, .. } = self.bands::<T>(rect)?;
-        values.fill(T::default().into());
+        values.fill(U::from(T::default()));
         for (band, plane) in planes.iter().enumerate() {
-            values.chunks_exact_mut(planes.len()).zip(plane).for_each(|(pixel, &value)| pixel[band] = value.into());
+            values.chunks_exact_mut(planes.len()).zip(plane).for_each(|(pixel, &value)| pixel[band] = U::from(value));
         }
         Ok(valid)
     }

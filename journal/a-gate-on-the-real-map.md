@@ -14,6 +14,7 @@ The chosen weights may fail where the others would have passed. That costs a nig
 
 - **Held-out scenes are not on the map,** even if their georeference says so: the project's own test scenes all share one place. Their trials are judged, with all flags that can hold on other ground. An area in hectares becomes the mosaic's number of pixels, since a scene may have no CRS.
 - **Annotations outside `--aoi` or `--window`** would count as wrong. They are left out for the map and the network alike, where the map has no label although its trial has one. So a hole in the mosaic still counts against the map. If none is left, or a window has no georeference to lay them by, the trial is judged, and the report says so.
+- **Pins and `--previous` may hold the held-out truth.** No trial takes them, and both the trial and the map must pass ([AP1](bugs/AP1-pins-answered-for-the-weights.md)).
 - **A wrong guess:** the trials first took `--tolerance` and `--tile` too. An existing test showed a scene of 48 pixels stalling on those, which would have failed nights that used to pass.
 
 ## What is a change

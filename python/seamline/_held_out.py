@@ -32,6 +32,7 @@ from ._night_flags import (
     taken,
     words_of,
 )
+from ._placement import Placement, readable
 from ._polygons import is_polygons
 from ._results import is_raster
 
@@ -62,11 +63,11 @@ class HeldOut:
     def find(name: str, mosaic: str, flags: Flags, scratch: Path) -> HeldOut:
         """Takes what `learn --validate` takes, and finds and draws it by the same steps."""
         job, drawing = flags.outline(mosaic, flags.mosaic), flags.drawing
-        labeling = taken(flags.labeling, [*EXTENT, *OF_ONE_JOB, *PROOF])[1]
+        labeling = taken(flags.labeling, [*EXTENT, *OF_ONE_JOB, *OVERLAYS, *PROOF])[1]
         is_on_the_mosaic = lies_on_the_mosaic(name)
         if not is_on_the_mosaic:
-            scenes = scenes_in(name, flags, scratch)
-            values, labeling = taken(labeling, [*OVERLAYS, "--min-area"])
+            scenes = scenes_in(name, mosaic, flags, scratch)
+            values, labeling = taken(labeling, ["--min-area"])
             if "--min-area" in values:
                 # A scene need not say how large its pixels are.
                 labeling.append(
@@ -110,20 +111,34 @@ class HeldOut:
         return any(found)
 
 
-def scenes_in(folder: str, flags: Flags, scratch: Path) -> list[Scene]:
+def scenes_in(folder: str, mosaic: str, flags: Flags, scratch: Path) -> list[Scene]:
     keywords = flags.outline(folder, flags.scenes).keywords
     try:
         files = flags.outline(flags.drawing.scenes(folder, keywords), flags.scenes).scenes()
     except BadInput as why:
         raise BadInput(f"there are no held-out scenes that will do in {folder}: {why}") from None
     scenes = []
+    own_bands = band_count(mosaic, flags.mosaic.get("--asset")) if flags.bands_of_the_mosaic else None
     for number, (features, guide, truth) in enumerate(files):
         file = Path(features)
         name = f"{number}-{file.parent.name if file.stem == 'features' else file.stem}"
+        reading = flags.scenes | ({"--guide": guide} if guide else {})
+        if own_bands and band_count(features) == own_bands:
+            reading |= flags.bands_of_the_mosaic
         if not (is_raster(features) or is_url(features)):
             # `label` takes a picture or an array only in a folder.
             features = os.fspath(scratch / name)
             (scratch / name).mkdir(parents=True)
             (scratch / name / f"features{file.suffix}").symlink_to(file)
-        scenes.append(Scene(name, features, truth, flags.scenes | ({"--guide": guide} if guide else {})))
+        scenes.append(Scene(name, features, truth, reading))
     return scenes
+
+
+def band_count(name: str, asset: str | None = None) -> int:
+    for array in (Path(name), Path(name, "features.npy")):
+        if array.suffix.lower() == ".npy" and array.is_file():
+            try:
+                return int(np.atleast_3d(np.load(array, mmap_mode="r")).shape[2])
+            except (OSError, ValueError, EOFError) as why:
+                raise BadInput(f"{array} cannot be read: {why}") from None
+    return Placement(asset=asset).reader(readable(name)).shape[0]

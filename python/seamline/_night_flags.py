@@ -27,7 +27,7 @@ EXTENT = ("--aoi", "--aoi-layer", "--aoi-margin", "--window", "--bbox")
 OF_ONE_JOB = ("--trust-map", "--certificate", "--state", "--key", "--name", "--shards", "--max-rounds")
 # These say how far that job is proven. A small trial may stall on what suits a mosaic.
 PROOF = ("--tolerance", "--tile")
-# These lie on the mosaic's ground, and so on no scene's.
+# These put known labels into the map. Those may be the held-out ones, so no trial takes them.
 OVERLAYS = ("--pins", "--pin", "--previous", "--change-cost")
 
 TRUST = "--trust-input"
@@ -42,7 +42,9 @@ class Flags:
     legend: str
     mosaic: Values
     scenes: Values
-    """How held-out scenes are read, which is as `learn --validate` would read them."""
+    """How held-out scenes are read, which is as those to learn from are."""
+    bands_of_the_mosaic: Values
+    """With no scenes to learn from, a held-out scene takes these too if it has all of the mosaic's bands."""
     learning: list[str]
     """What to learn from, and all flags but the legend."""
     labeling: list[str]
@@ -58,18 +60,18 @@ class Flags:
         own = {name: value for name, value in (("--scores", options.scores), ("--guide", options.guide)) if value}
         if lies_on_the_mosaic(options.train):
             mosaic = agreed(own, of_learn, of_label)
-            scenes = only(of_learn, GRID) | only(mosaic, ["--scores", "--bands"])
+            scenes, bands = only(mosaic, ["--scores"]), only(mosaic, ["--bands"])
             source = [options.mosaic, "--annotations", options.train, *words_of(mosaic)]
         else:
             mosaic = agreed(own, only(of_learn, ["--scores"]), of_label)
-            scenes = only(of_learn, OF_SCENES) | only(mosaic, ["--scores"])
+            scenes, bands = only(of_learn, OF_SCENES) | only(mosaic, ["--scores"]), {}
             source = [options.train, *words_of(of_learn | scenes)]
         if not taken(learning, ["--max-rounds"])[0]:
             learning += ["--max-rounds", str(LEARNING_ROUNDS)]
         parser = argparse.ArgumentParser("--vector-flags", add_help=False, allow_abbrev=False)
         Drawing.add_flags(parser)
         drawing = Drawing.of_flags(parser.parse_known_args(options.vector_flags)[0], TRUST in options.vector_flags)
-        return Flags(options.legend, mosaic, scenes, [*source, *learning], labeling, confidence, drawing)
+        return Flags(options.legend, mosaic, scenes, bands, [*source, *learning], labeling, confidence, drawing)
 
     @property
     def trust(self) -> list[str]:

@@ -24,7 +24,7 @@ from ._errors import Error
 from ._ground import library
 from ._held_out import HeldOut
 from ._maps import Map
-from ._night_flags import EXTENT, GUIDE, Flags, taken, words_of
+from ._night_flags import EXTENT, GUIDE, OVERLAYS, Flags, taken, words_of
 from ._review import Review
 
 Report = dict[str, Any]
@@ -137,20 +137,29 @@ def try_out(weights: Path | None, held: HeldOut, maps: Path, options: Options) -
 
 
 def score_the_map(labels: Path, held: HeldOut, options: Options, report: Report) -> None:
-    """Puts the scores of the night's map in the place of its trial's, if held-out annotations lie on it."""
+    """Puts the scores of the night's map in the place of its trial's, if held-out annotations lie on it.
+
+    Pins and an earlier map may hold those very annotations. So they can fail a night, but never save it.
+    """
     scores, kept = report["held_out"], report["kept"]
     maps = {name: labels.with_name(f"held-out-{name}") / "mosaic.tif" for name in scores}
     if not taken(options.flags.labeling, EXTENT)[0]:
-        scores[kept] = seamline(options, "evaluate", labels, held.scenes[0].truth, *held.scoring)
+        of_the_map = seamline(options, "evaluate", labels, held.scenes[0].truth, *held.scoring)
     elif held.within(labels, maps[kept], options.legend, truth := labels.with_name("held-out.tif")):
         # A window has a smaller grid than the trials.
         grid = flag("--like", Map(labels).ground.is_placed and truth)
-        for name, source in (maps | {kept: labels}).items():
-            scores[name] = seamline(options, "evaluate", source, truth, "--legend", options.legend, *grid)
+        scoring = [truth, "--legend", options.legend, *grid]
+        scores |= {name: seamline(options, "evaluate", trial, *scoring) for name, trial in maps.items()}
+        of_the_map = seamline(options, "evaluate", labels, *scoring)
     else:
         print("no held-out annotation can be laid on the map's area, so the trial of its weights is judged")
         return
-    report["judged"] = "map"
+    if taken(options.flags.labeling, OVERLAYS)[0]:
+        check_scores(options, report)
+        if not loses(of_the_map, scores[kept]):
+            print("the map was given labels that may be held out, so the trial of its weights is judged")
+            return
+    scores[kept], report["judged"] = of_the_map, "map"
     print(f"the map has {measures(scores[kept])}")
 
 

@@ -33,7 +33,7 @@ These are counts of requests, for a log of n versions. Nothing was timed.
 | The whole list in each record | 0 | 0 | The log grows with the square of n |
 | **The last 32 in each record, and the numbers of the records with earlier ones** | 0 | n / 32, side by side | Chosen. A record grows by up to 2.3 KB |
 
-0.6.0 drops the list when it appends a record, but keeps what each version says about itself. So a state without a list is completed by the walk, and the next commit stores the result. The format's number stays, and a team may mix releases. Commits of earlier releases have no step. They count for a state folder of an earlier release, by the name of the answer alone.
+0.6.0 drops the list when it appends a record, but keeps what each version says about itself. So a state without a list is completed by the walk, and the next commit stores the result. The format's number stays, and a team may mix releases. Commits of earlier releases have no step. They count for a state folder of an earlier release, and for the guard of `fetch`, by the name of the answer alone.
 
 ## Wrong guesses
 

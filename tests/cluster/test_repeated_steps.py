@@ -44,6 +44,44 @@ def test_a_repeat_is_known_although_the_cluster_does_not_list_its_job(up, tmp_pa
     assert team.state(YEARS) == expected
 
 
+def test_an_update_that_is_repeated_on_another_cluster_replaces_no_later_map(up, tmp_path):
+    team = team_at(tmp_path, "map.tif")
+    first, second, third = ((*team.model([year]), "-o", team.out) for year in (2022, 2023, 2024))
+    step = *second, "--update", "--key", "second", "--cluster"
+    for words in first, (*step, up(1).folder), (*third, "--update"):
+        jobs.succeed(*words)
+    latest = rasters.read(team.out)
+    assert "replace a later map" in rasters.refusal(*step, up(1).folder)
+    np.testing.assert_array_equal(rasters.read(team.out), latest)
+
+
+def test_a_script_can_be_repeated_after_a_restore_has_been_taken_back(tmp_path):
+    team = team_at(tmp_path, "map.tif")
+    label = *team.model(YEARS), "-o", team.out, "--threads", 1
+    first = *label, "--state", tmp_path / "first"
+    fix = *label, "--update", *team.correct(), "--state", tmp_path / "fix"
+    for words in first, fix, ("versions", team.out, "--restore", 1):
+        jobs.succeed(*words)
+    assert "an earlier map has been put back" in rasters.refusal(*fix)
+    for words in ("versions", team.out, "--restore", 2), first, fix:
+        jobs.succeed(*words)
+    assert team.is_corrected(YEARS)
+
+
+def test_a_fetch_knows_an_answer_that_was_committed_without_its_step(tmp_path):
+    """So 0.6.0 has committed all of them."""
+    team, state = team_at(tmp_path, "map.tif"), ("--state", tmp_path / "state")
+    label = *team.model(YEARS), "-o", team.out, "--threads", 1
+    jobs.succeed(*label, *state)
+    without_steps = lambda fields: {key: value for key, value in fields.items() if key not in ("step", "answers")}
+    for path in (tmp_path / "maps/.seamline/map.tif/log").iterdir():
+        record = json.loads(path.read_text(), object_hook=without_steps)
+        path.unlink()
+        path.write_text(json.dumps(record))
+    jobs.succeed(*label, "--update", *team.correct())
+    assert "--overwrite" in rasters.refusal("fetch", *state, "-o", team.out) and team.is_corrected(YEARS)
+
+
 def test_a_log_remembers_its_first_answers_after_any_number_of_updates(tmp_path):
     team = team_at(tmp_path, "map.npy")
     label = *team.model(YEARS), "-o", team.out, "--threads", 1

@@ -66,19 +66,24 @@ enum Fate {
     Undone,
 }
 
-/// Where a step has last committed the answer of this name.
-fn last_commit(answers: &[Answer], step: &Step, name: &str) -> Option<usize> {
-    answers.iter().rposition(|answer| step.has_made(answer) && answer.name == name)
+/// Where a step has first committed the answer of this name. A restore commits it again, after maps that have followed it.
+fn first_commit(answers: &[Answer], step: &Step, name: &str) -> Option<usize> {
+    answers.iter().position(|answer| step.has_made(answer) && answer.name == name)
+}
+
+/// Whether a step has committed any answer but that of this name.
+fn has_others_of(answers: &[Answer], step: &Step, name: &str) -> bool {
+    answers.iter().any(|answer| step.has_made(answer) && answer.name != name)
 }
 
 fn fate(log: &Log, step: &Step, name: &str, role: [Value; 2]) -> Result<Fate, OutputError> {
-    if last_commit(&log.answers()?, step, name).is_none() {
+    if first_commit(&log.answers()?, step, name).is_none() {
         return Ok(Fate::Missing);
     }
     // Its writer may have been killed before all its outputs were in place.
     let (log, _) = log.finish_commit()?;
     let answers = log.answers()?;
-    let (Some(own), Some(current)) = (last_commit(&answers, step, name), answers.last()) else {
+    let (Some(own), Some(current)) = (first_commit(&answers, step, name), answers.last()) else {
         return Ok(Fate::Missing);
     };
     if current.name != name {
@@ -103,13 +108,13 @@ fn fate(log: &Log, step: &Step, name: &str, role: [Value; 2]) -> Result<Fate, Ou
 impl Destination {
     /// Whether a step has committed any answer at any of its outputs.
     pub fn knows(&self, step: &Step) -> Result<bool, OutputError> {
-        self.has_others_of(step, "")
+        self.has_answers(|answers| has_others_of(answers, step, ""))
     }
 
-    /// The same, but for the answer of this name.
-    fn has_others_of(&self, step: &Step, name: &str) -> Result<bool, OutputError> {
+    /// Whether the log of any of its outputs has such answers.
+    fn has_answers(&self, are_such: impl Fn(&[Answer]) -> bool) -> Result<bool, OutputError> {
         for layer in self.layers() {
-            if Log::read(&layer.path)?.answers()?.iter().any(|answer| step.has_made(answer) && answer.name != name) {
+            if are_such(&Log::read(&layer.path)?.answers()?) {
                 return Ok(true);
             }
         }
@@ -144,18 +149,20 @@ impl Destination {
                  again, give a new --key or --state"
             )));
         }
+        let undoes_pins = report["update"]["undone_tiles"].as_u64() > Some(0);
+        let undoes_later_work = |answers: &[Answer]| {
+            has_others_of(answers, step, &name) && (undoes_pins || !answers.last().is_some_and(|it| step.has_made(it)))
+        };
         match (missing.first(), replaced.first()) {
             (Some(missing), Some(replaced)) => Err(OutputError::Unusable(format!(
                 "{missing} is not this job's, and to write it would undo the updates of {replaced} since that job; \
                  leave it out, or to start afresh give a new --key or --state"
             ))),
-            // On a cluster without the job of its key, an old update has been planned anew, with its old pins.
-            (Some(out), None)
-                if report["update"]["undone_tiles"].as_u64() > Some(0) && self.has_others_of(step, &name)? =>
-            {
+            // On a cluster without the job of its key, an old update has been planned anew, with its old inputs and pins.
+            (Some(out), None) if task.is_update() && self.has_answers(undoes_later_work)? => {
                 Err(OutputError::Unusable(format!(
-                    "an earlier job with this key has written {out}, and this one would undo corrections there; if that is \
-                     meant, give a new --key"
+                    "an earlier job with this key has written {out}, and this one would undo corrections or replace a later \
+                     map there; if that is meant, give a new --key"
                 )))
             }
             (Some(_), None) => Ok(None),
@@ -175,14 +182,17 @@ impl Destination {
         (task, model, report): (&Task, &About, &Value),
     ) -> Result<(), OutputError> {
         // An update replaces only its parent anyway.
-        if self.overwrite || *step == Step::Once || task.is_update() {
+        if self.overwrite || task.is_update() {
             return Ok(());
         }
+        let (Step::Named(own) | Step::Inherited(own)) = step else { return Ok(()) };
+        // An earlier release may have written the answer, and has recorded no step with it.
+        let step = &Step::Inherited(own.clone());
         let name = Question::new(task, model, self.window).name_of_answer(report);
         for layer in self.layers() {
             let log = Log::read(&layer.path)?;
             if log.current().is_some_and(Version::is_update)
-                && last_commit(&log.answers()?, step, &name).is_some()
+                && first_commit(&log.answers()?, step, &name).is_some()
                 && log.has_map()?
             {
                 return Err(log.unusable(

@@ -40,6 +40,17 @@ def test_all_dates_of_a_copied_folder_come_back_and_the_original_stays(change):
     assert ("change.tif stays" in ran.stderr) == (change == "change.tif")
 
 
+@pytest.mark.parametrize(("written", "asked"), [("link", "real"), ("real", "link")])
+def test_a_link_to_a_folder_is_no_copy(written, asked):
+    Path("real").mkdir()
+    Path("link").symlink_to("real")
+    first = label_twice(written + "/{date}.tif", "change.tif")
+    later = rasters.read("change.tif").tobytes()
+    ran = jobs.run("versions", f"{asked}/y0.tif", "--restore", 1)
+    assert ran.returncode == 0 and labels("real/{date}.tif") == first
+    assert "stays" not in ran.stderr and rasters.read("change.tif").tobytes() != later
+
+
 def test_a_date_that_was_copied_alone_brings_back_no_other():
     label_twice("{date}/map.tif", "change.tif")
     shutil.copytree("y1", "trial")

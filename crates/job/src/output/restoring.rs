@@ -62,13 +62,24 @@ impl Siblings {
             let folder = &here[..here.len().saturating_sub(way_up.len())];
             let (found, is_member) = match is_elsewhere {
                 _ if number == self.own => (place.into(), true),
-                true => (path.clone(), here == own),
-                false => ([folder, way_down].concat().join("/"), here.ends_with(way_up)),
+                true => (path.clone(), is_same_place(place, &own.join("/"))),
+                false => {
+                    ([folder, way_down].concat().join("/"), is_same_place(place, &[folder, way_up].concat().join("/")))
+                }
             };
             if is_member { &mut places.members } else { &mut places.outsiders }.push(found);
         }
         places
     }
+}
+
+/// Whether two places are one, if only through links to folders. No file need be there.
+fn is_same_place(one: &str, other: &str) -> bool {
+    let resolved = |place: &str| {
+        let path = Some(std::path::Path::new(place)).filter(|path| path.is_absolute())?;
+        Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+    };
+    one == other || resolved(one).is_some_and(|one| Some(one) == resolved(other))
 }
 
 /// Those of the series that a version in this log belongs to. There are none if it is of none.
@@ -170,7 +181,7 @@ fn solved_against(restored: &[(Log, Listed)]) -> Result<Vec<String>, OutputError
 /// The files that were written with a log's current version, but for the `restored` ones.
 fn others_of(log: &Log, restored: &[String]) -> Vec<String> {
     let Places { members, outsiders } = places_of(log, log.current());
-    members.into_iter().chain(outsiders).filter(|place| !restored.contains(place)).collect()
+    members.into_iter().chain(outsiders).filter(|place| !restored.iter().any(|it| is_same_place(it, place))).collect()
 }
 
 #[cfg(test)]

@@ -117,11 +117,7 @@ impl Service {
         let look = async || {
             let (spec, reader) = (self.best_as_saved(job).await?.spec, self.reader().await?);
             let subject = Subject::new(spec, Arc::new(self.driver.clone()));
-            match subject.attend(move |subject| Ok(subject.survey_files(reader, true)?)).await {
-                // Another node may be able to read them.
-                Err(Error::Unreadable(why)) => Err(Error::Unavailable(why)),
-                found => found,
-            }
+            subject.attend(move |subject| Ok(subject.survey_files(reader, true)?)).await
         };
         survey.get_or_try_init(look).await.cloned()
     }

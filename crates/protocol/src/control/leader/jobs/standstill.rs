@@ -98,6 +98,9 @@ impl Job {
         if self.is_catching_up() {
             return "its lost rounds to be recomputed".into();
         }
+        if self.awaits_store(cx) {
+            return "its logs to move into the store".into();
+        }
         let (run, round) = (self.committed.run(), self.frontier);
         let slots = nodes.view().slots(run);
         let lost = (0..).zip(slots).filter(|&(shard, _)| copies.reach(shard) < round).count();

@@ -8,7 +8,6 @@ import itertools
 import json
 import shutil
 import subprocess
-import tempfile
 import threading
 import urllib.request
 from pathlib import Path
@@ -92,8 +91,8 @@ class OldCluster(rig.Cluster):
 
 @contextlib.contextmanager
 def reserved(release, part):
-    """A stored cluster has its addresses, so only one test on a machine can run it at a time."""
-    with Path(tempfile.gettempdir(), f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock").open(
+    """A stored cluster has its addresses, so only one test on a machine can run it at a time, whatever its TMPDIR."""
+    with Path("/tmp", f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock").open(
         "a"
     ) as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)

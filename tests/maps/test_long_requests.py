@@ -9,7 +9,7 @@ import stores
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
-SIDE, BLOCK = 1024, 64
+SIDE, BLOCK, TILE = 1024, 64, 256
 TILES = {"tiled": True, "blockxsize": BLOCK, "blockysize": BLOCK}
 
 
@@ -33,13 +33,15 @@ LAYOUTS = {
 }
 
 
+@pytest.mark.parametrize("shards", [1, 16])
 @pytest.mark.parametrize("layout", LAYOUTS)
-def test_a_request_brings_many_blocks(tmp_path, layout):
+def test_a_request_brings_many_blocks(tmp_path, layout, shards):
     scores = np.uint8(rasters.softmax(rasters.speckled(1, SIDE, SIDE)[1]) * 255)
     name, requests = LAYOUTS[layout](tmp_path, scores), []
-    # With several shards, the planner learns of a shard's tiles whenever a thread gets to it.
-    flags = ("--scores", "probabilities", "--trust-input", "--max-rounds", 1, "--threads", 2, "--shards", 1)
+    flags = ("--scores", "probabilities", "--trust-input", "--max-rounds", 1, "--threads", 2, "--shards", shards)
     with stores.web(tmp_path) as web, stores.serving(stores.Proxy(web, lambda _, path: requests.append(path))) as port:
         far = jobs.label(f"http://127.0.0.1:{port}/{name}", *flags)
     assert np.array_equal(far.labels, jobs.label(tmp_path / name, *flags).labels)
-    assert len(requests) < (SIDE // BLOCK) ** 2 // 2
+    # The planner learns of a shard's tiles when that is ready. At worst, each row of a tile's blocks is fetched by itself.
+    rows = (SIDE // BLOCK) * (SIDE // TILE) * (len(scores) if layout in ("planes", "stack") else 1)
+    assert len(requests) < (SIDE // BLOCK) ** 2 // 2 + (rows if shards > 1 else 0)

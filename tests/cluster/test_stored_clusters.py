@@ -92,9 +92,7 @@ class OldCluster(rig.Cluster):
 @contextlib.contextmanager
 def reserved(release, part):
     """A stored cluster has its addresses, so only one test on a machine can run it at a time, whatever its TMPDIR."""
-    with Path("/tmp", f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock").open(
-        "a"
-    ) as lock:
+    with Path("/tmp", f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
 

@@ -30,6 +30,18 @@ The lesson of the second three is an old one. The worst find, AP1, was a false g
 | Zones | Reprojecting a million vertices takes 4.5 s and not 0.8, by two runs on a busy machine |
 | A fleet | A lone sick node's begun shards move 3 s later |
 
+5b5deda9 and b4ea27e3 were timed by turns on 32 idle cores of an AMD EPYC, three times each, with equal digests. The raster is a deflated GeoTIFF of 6,144 x 6,144 pixels with 20 bands of byte probabilities, read with 8 threads.
+
+| Seconds | 5b5deda9 | b4ea27e3 |
+|---|---|---|
+| `label mosaic:16384x16384,seed=7` | 6.04, 6.37, 6.39 | 6.65, 6.56, 6.70 |
+| `label` of the raster | 2.81, 2.90, 2.88 | 2.97, 2.89, 2.89 |
+| Its update with one block of pins | 0.35, 0.34, 0.35 | 0.39, 0.35, 0.34 |
+| The raster resampled to another CRS | 3.71, 3.85, 3.64 | 3.66, 3.71, 3.72 |
+| `marginals` of 2,048 x 2,048 of it | 3.41, 3.42, 3.37 | 3.32, 3.25, 3.28 |
+
+The first is 4% slower, and nobody has looked for the cause. Numbering each output copies it once more, which is the first suspect. No cluster was timed.
+
 ## Leads that are left
 - The 1,001st unfinished job gets 503, so the program waits without end. Admission counts only the nodes that are up, so a short freeze may refuse a job for good.
 - A rewound learning job starts over at each change of leader. `forget` takes 404 after a failed attempt for success.

@@ -38,6 +38,8 @@ struct Pending {
     last_turn: Duration,
     /// When a client of this node last waited for it.
     last_awaited: Option<Duration>,
+    /// Whether no node has sent the last blob that this one asked for.
+    is_out_of_reach: bool,
 }
 
 impl Pending {
@@ -49,6 +51,7 @@ impl Pending {
             last_listing: None,
             last_turn: cx.now,
             last_awaited: None,
+            is_out_of_reach: false,
         }
     }
 
@@ -109,6 +112,12 @@ impl Uploads {
         self.stored.contains(&job)
     }
 
+    /// Whether the store lacks a blob of a job that no node has sent either, so that waiting may never help.
+    pub fn is_out_of_reach(&self, world: &World, job: JobId) -> bool {
+        let job = world.ledger(job).map_or(job, keeper_of_results);
+        self.pending.get(&job).is_some_and(|pending| pending.is_out_of_reach)
+    }
+
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
         if cx.store.id.is_some() && cx.since(self.last_review) >= 2 * cx.config.heartbeat {
             self.review(cx, world);
@@ -131,7 +140,10 @@ impl Uploads {
     }
 
     fn go_on(&mut self, cx: &mut Context, world: &World) {
-        self.step.take_if(|(_, step)| matches!(step, Step::Reading(_, retry, TRIES_MAX) if retry.is_due(cx)));
+        let is_in_vain = |step: &Step| matches!(step, Step::Reading(_, retry, TRIES_MAX) if retry.is_due(cx));
+        if let Some((job, _)) = self.step.take_if(|(_, step)| is_in_vain(step)) {
+            self.pending.entry(job).and_modify(|pending| pending.is_out_of_reach = true);
+        }
         if self.step.is_none() && cx.store.id.is_some() {
             self.step = self.next_step(cx);
         }
@@ -158,6 +170,7 @@ impl Uploads {
         if let Some((job, step)) = &mut self.step
             && matches!(step, Step::Reading(blob, ..) if *blob == id && BlobId::of(content) == id)
         {
+            self.pending.entry(*job).and_modify(|pending| pending.is_out_of_reach = false);
             *step = Step::Putting(cx.store.ask(StoreOp::Put(upload_path(*job, id), vec![content.clone()])));
         }
     }

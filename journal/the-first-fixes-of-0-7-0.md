@@ -4,7 +4,7 @@
 Testers had found 136 bugs in 0.6.0. The losses and the wrong answers were mended first, and each has its page in `bugs/`. This page has what lies between those pages.
 
 ## What was checked
-Three new testers spent up to an hour on 0.6.0, and found 33 more bugs. Three others then attacked the fixes for about twenty minutes each, and found 16, of which 11 were new with a fix.
+Three new testers spent up to an hour on 0.6.0, and found 33 more bugs. Five others then attacked the fixes for 15 to 25 minutes each, and found 23, of which 17 were new with a fix.
 
 | Tester | Finds | What held |
 |---|---|---|
@@ -14,10 +14,12 @@ Three new testers spent up to an hour on 0.6.0, and found 33 more bugs. Three ot
 | Repeats and restores | AO1 to AO8 | Fourteen kinds of repeated update, and the state folders of 0.6.0 |
 | Upgrades and the cluster | AC1 to AC4 | Clusters of 0.5.0 and 0.6.0 kept their bits through kills, an added store and the loss of every disk |
 | Python and the models | AP1 to AP4 | 33 races of `predict`, and the weights, maps and stores of 0.6.0 |
+| Reading and the products | BR1 to BR3 | Resampled votes, STAC's names of bands, zones in another CRS, and the new golden answer of marginals |
+| Outages and later outputs | BC1 to BC4 | A rescaled guide, keyed uploads across restarts, and the bits through an input's outage |
 
-**No tester has yet attacked** the later fixes: those of catalogues and resampling, marginals, the products, the fleet's verdicts and outages, restores of a series, the number of replicas, imports, and the fixes of the AO, AC and AP finds. Nor has anybody but its author reviewed the replaced golden answer of marginals.
+**No tester has yet attacked** imports, the fleet's verdicts on deadly tiles and full disks, balance and painters at scale, the number of replicas, the changes to sampled learning and region graphs, or the fixes of AO2, AO3, AC1, AC4, AP1, BR1, BR2, BC1 and of TC1's own bug. The project's own check of the promises has not been run on these fixes.
 
-The lesson of the second three is an old one. The worst find, AP1, was a false gate that came straight from the fix of a false gate: once a night scored its real map, the pins in that map could score for it.
+The lesson of those five is an old one. The worst find, AP1, was a false gate that came straight from the fix of a false gate: once a night scored its real map, the pins in that map could score for it.
 
 ## What the fixes cost
 | In | Cost |
@@ -50,6 +52,7 @@ The first is 4% slower, and nobody has looked for the cause. Numbering each outp
 - Zone ids above 2^53 in GeoJSON can become floats, and merge.
 - A fresh start that exceeds `--max-change` may fail every later night, since `current` never advances.
 - `versions --restore` of the current number exits with 0 even if another program has replaced OUT.
+- Undeclared flags that lie wholly outside `--aoi` or `--window` now refuse a job. Restoring a series' current version is refused if a sibling was removed.
 - Adding a store while one of three disks is empty left `cluster up` waiting, once.
 - The golden test of stored types covers the protocol's, and not specs, proofs or the logs of outputs.
 - The simulator's referee accepts a whole copy in a store in any scenario. It should do so only after a move has been committed. Its leader also goes on committing while its store is down.

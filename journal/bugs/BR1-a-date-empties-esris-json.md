@@ -1,6 +1,6 @@
 # BR1. A field of dates empties a layer in Esri's JSON, and its pins are dropped
 
-**Found by** a tester who attacked the fixes of reading. It is open. Its test, which is expected to fail, is in `tests/python/test_open_readings.py`.
+**Found by** a tester who attacked the fixes of reading.
 
 **Kind.** A wrong answer with exit code 0, and a regression of 152417fc: 0.6.0 does not have it. polygons.md lists GeoJSON and not Esri's JSON, but a `.json` is taken without a word, and no feature may be dropped.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `features_in` (`python/seamline/_layers.py`) takes any JSON file that still has a column of times for a sequence of features. `as_collection` then wraps the whole document as the one feature of a collection, in which GDAL finds nothing. That empty result replaces the shapes and the columns. `check_all_was_read` does not notice, since it counts only GeoJSON's coordinates.
 
-**Proposed fix.** Read a second time only if the driver is `GeoJSONSeq`. Refuse a second reading that has other fields or another number of features than the first.
+**Fix.** The second reading is made only if the driver is `GeoJSONSeq`. It costs nothing that can be measured.
+
+**Test.** `test_pins_in_esris_json_hold_though_they_have_a_date`.

@@ -1,6 +1,6 @@
 # BR2. A night with `--bands` refuses a mosaic that needs resampling
 
-**Found by** a tester who attacked the fixes of reading. It is open. Its test, which is expected to fail, is in `tests/python/test_open_readings.py`.
+**Found by** a tester who attacked the fixes of reading.
 
 **Kind.** A refusal of good input, and a regression of cf975f68: 0.6.0 does not have it. Nothing is lost, but no night is published.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `scenes_in` (`python/seamline/_held_out.py`) counts the mosaic's bands with `band_count`, which opens it with `--asset` alone, and without `--like`, `--crs` or `--resolution`.
 
-**Proposed fix.** Give `band_count` the mosaic's whole description but for `--bands`.
+**Fix.** `band_count` opens the mosaic on the night's grid. It costs nothing that can be measured.
+
+**Test.** `test_a_night_chooses_the_bands_of_a_mosaic_on_several_grids`.

@@ -1,6 +1,6 @@
 # BR3. The seasons of a guide are dealt out to the years of a series
 
-**Found by** a tester who attacked the fixes of reading. It is open. Its test, which is expected to fail, is in `tests/python/test_open_readings.py`.
+**Found by** a tester who attacked the fixes of reading. It is open. Its test, which is expected to fail, is in `tests/python/test_unusual_inputs.py`.
 
 **Kind.** A wrong answer or a refusal, and mild. It is a regression of 411ae0bc: 0.6.0 does not have it. The journal of TL12 names the cost, but the manual does not, and no note in `changes/` says that such a call is refused.
 

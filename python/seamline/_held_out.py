@@ -118,12 +118,12 @@ def scenes_in(folder: str, mosaic: str, flags: Flags, scratch: Path) -> list[Sce
     except BadInput as why:
         raise BadInput(f"there are no held-out scenes that will do in {folder}: {why}") from None
     scenes = []
-    own_bands = band_count(mosaic, flags.mosaic.get("--asset")) if flags.bands_of_the_mosaic else None
+    own_bands = band_count(mosaic, flags.mosaic) if flags.bands_of_the_mosaic else None
     for number, (features, guide, truth) in enumerate(files):
         file = Path(features)
         name = f"{number}-{file.parent.name if file.stem == 'features' else file.stem}"
         reading = flags.scenes | ({"--guide": guide} if guide else {})
-        if own_bands and band_count(features) == own_bands:
+        if own_bands and band_count(features, {}) == own_bands:
             reading |= flags.bands_of_the_mosaic
         if not (is_raster(features) or is_url(features)):
             # `label` takes a picture or an array only in a folder.
@@ -134,11 +134,14 @@ def scenes_in(folder: str, mosaic: str, flags: Flags, scratch: Path) -> list[Sce
     return scenes
 
 
-def band_count(name: str, asset: str | None = None) -> int:
+def band_count(name: str, reading: Values) -> int:
+    """Before any are chosen."""
     for array in (Path(name), Path(name, "features.npy")):
         if array.suffix.lower() == ".npy" and array.is_file():
             try:
                 return int(np.atleast_3d(np.load(array, mmap_mode="r")).shape[2])
             except (OSError, ValueError, EOFError) as why:
                 raise BadInput(f"{array} cannot be read: {why}") from None
-    return Placement(asset=asset).reader(readable(name)).shape[0]
+    options = {flag.removeprefix("--"): value for flag, value in reading.items()}
+    like = {"like": readable(options["like"])} if "like" in options else {}
+    return Placement.of(options | like).reader(readable(name)).shape[0]

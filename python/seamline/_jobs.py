@@ -11,6 +11,7 @@ from . import _native
 from ._calls import Event, Progress, wait
 from ._errors import NotConverged
 from ._models import Model, Scenes, Stage
+from ._polygons import is_polygons
 from ._results import Kind, Labeling, Marginals, Series, Weights, with_classes
 from ._series import Stack, as_series, written_dates
 
@@ -76,7 +77,7 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
             confidence, trust_map, certificate, change = map(options.get, ("confidence", "trust_map", "certificate", "change"))
             places = places_of(file, confidence, trust_map, certificate, change, written_dates(model))
             drawn = [options.get("annotations"), options.get("validate")]
-            places.check_apart([it for it in drawn if isinstance(it, (str, os.PathLike))], [file])
+            places.check_apart(list(filter(is_polygons, drawn)), [file])
             answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places, stage.origins), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":

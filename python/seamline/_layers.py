@@ -192,7 +192,7 @@ def features_in(path: Path, name: str, layer: str | None) -> Any:
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", ".*does not support open option DATE_AS_STRING")
         about, ids, geometries, columns = read(path, layer=layer, return_fids=True, DATE_AS_STRING="YES")
-    if any(map(has_times, columns)):
+    if any(map(has_times, columns)) and library("pyogrio").read_info(path, layer=layer)["driver"] == "GeoJSONSeq":
         # The reader of sequences ignores that option.
         _, _, geometries, columns = read(as_collection(path, name), DATE_AS_STRING="YES")
     return about, ids, geometries, columns

@@ -74,7 +74,9 @@ pub use overflow::Overflow;
 pub use planning::{Change, Planned, UpdateRequest, plan_series_update, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::cache::Reader as CacheReader;
-pub use seamline_raster::{FeatureReading, is_one_image, is_raster, may_have_a_recorded_owner, real_name, rects};
+pub use seamline_raster::{
+    FeatureReading, is_one_image, is_raster, is_vector, may_have_a_recorded_owner, real_name, rects,
+};
 pub use seamline_raster::{ServedTiff, Span};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec, Traffic};

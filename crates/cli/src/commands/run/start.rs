@@ -4,7 +4,7 @@
 
 use std::sync::Mutex;
 
-use seamline_job::{Goal, Inputs, Positions};
+use seamline_job::{Goal, Inputs, Positions, is_vector};
 use serde::Serialize;
 
 use super::files::Files;
@@ -43,7 +43,8 @@ pub fn begin<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Ser
     let _reminder = Reminder::new(reporter.notes(), "looking at the output".into());
     let start = options.start(None, &reporter)?;
     let JobOptions { files, reading, .. } = &options;
-    options.check_outputs_apart_from(Inputs::named([&reading.annotations, &files.validate].into_iter().flatten()))?;
+    let named = [&reading.annotations, &files.validate].into_iter().flatten();
+    options.check_outputs_apart_from(Inputs::named(named.filter(|name| is_vector(name))))?;
     *IN_ADVANCE.lock().unwrap() = Some(start);
     Ok(())
 }

@@ -1,4 +1,4 @@
-"""Open bugs that later fixes have brought or left. Each has a page in journal/bugs/."""
+"""Outputs that lie beside their inputs, or beside the work of another writer."""
 
 import shutil
 import subprocess
@@ -33,7 +33,6 @@ def write_inputs():
     pyogrio.raw.write("boxes.json", shapely.to_wkb(boxes), *classes, driver="GeoJSON", geometry_type="Polygon", crs=UTM)
 
 
-@pytest.mark.known_bug("BC1", fails_with="is part of the model")
 def test_weights_can_be_written_into_the_folder_of_the_held_out_scenes():
     for seed, folder in enumerate(["train/a", "held/b"]):
         Path(folder).mkdir(parents=True)

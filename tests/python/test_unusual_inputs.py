@@ -1,4 +1,4 @@
-"""Open bugs: inputs that 0.6.0 read, and that the later fixes of reading lose or refuse."""
+"""Layers, mosaics and guides that are sound, though few people have them."""
 
 import json
 import subprocess
@@ -40,7 +40,6 @@ def parcels(seed):
     return np.uint8(truth[None]), np.float32(signal + draw.normal(0, 0.5, signal.shape))
 
 
-@pytest.mark.known_bug("BR1", fails_with="the pins were dropped")
 def test_pins_in_esris_json_hold_though_they_have_a_date():
     Path("legend.json").write_text(json.dumps(LEGEND))
     write("scores.tif", parcels(1)[1])
@@ -56,7 +55,6 @@ def test_pins_in_esris_json_hold_though_they_have_a_date():
     assert (rasters.read("map.tif")[:20, :20] == 2).all(), "the pins were dropped"
 
 
-@pytest.mark.known_bug("BR2", fails_with="to have it resampled as it is read")
 def test_a_night_chooses_the_bands_of_a_mosaic_on_several_grids():
     Path("legend.json").write_text(json.dumps(LEGEND))
     truth, features = parcels(1)

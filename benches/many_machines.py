@@ -4,6 +4,7 @@
     many_machines.py store  DATA --host H --stores S,T        on those machines: MinIO, for the cluster's objects and the map
     many_machines.py survey DATA LOGS --host H --stores S,T --sheets DIR --size HxW [--layout L]   there too: tools/store.py
     many_machines.py nodes  DATA LOGS --host H --core A,B,C --stores S,T                     on each rented machine
+    many_machines.py limit  DATA LOGS --host H --stores S,T --seconds T      on all of those at once: what their links can bring
     many_machines.py job    DATA LOGS --core A,B,C --stores S,T [flags of `seamline label`]  on any machine
     many_machines.py users  DATA LOGS --core A,B,C --stores S,T --seconds T    30 users, who each label 64 megapixels within T
     many_machines.py report FOLDER                            once all machines' LOGS are somewhere under it
@@ -48,6 +49,7 @@ RATES = {"reads": 5500, "writes": 3500}
 MINIO_MACHINES_MAX = 40
 USERS, USER_SIDE, CHUNK_SIDE = 30, 8192, 512
 ABSENCE_SECONDS = 180
+CURLS = 12
 TICKS = os.sysconf("SC_CLK_TCK")
 
 Threads = dict[str, tuple[str, float, float]]
@@ -230,6 +232,29 @@ def nodes(a: argparse.Namespace) -> None:
             time.sleep(1)
 
 
+def limit(a: argparse.Namespace) -> None:
+    """Fetches the survey's largest objects with several curls at once, which do nothing with the bytes."""
+    survey = f"{os.environ['AWS_ENDPOINT_URL']}/survey"
+    with urllib.request.urlopen(f"{survey}?list-type=2&prefix=probabilities", timeout=30) as answer:
+        listed = re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", answer.read().decode(), re.DOTALL)
+    keys = [key for key, _ in sorted(listed, key=lambda entry: int(entry[1]))[-100:]]
+    end = time.time() + a.seconds
+
+    def fetch(_: int) -> int:
+        received = 0
+        while (left := end - time.time()) > 0.01:
+            command = ["curl", "-s", "-o", os.devnull, "-w", "%{size_download}", "--max-time", f"{left:.2f}"]
+            received += int(
+                subprocess.run([*command, f"{survey}/{random.choice(keys)}"], stdout=subprocess.PIPE).stdout
+            )
+        return received
+
+    with ThreadPoolExecutor(CURLS) as pool:
+        rate = sum(pool.map(fetch, range(CURLS))) / a.seconds
+    (a.logs / "limit.json").write_text(json.dumps({"bytes_a_second": rate}) + "\n")
+    print(f"{rate / 1e6:.0f} MB/s")
+
+
 def as_operator(a: argparse.Namespace) -> list[str]:
     addresses = ",".join(f"https://{host}:{FIRST_PORT}" for host in a.core)
     return ["--cluster", addresses, "--json", "--token-file", str(a.credentials / "operator.token")]
@@ -290,7 +315,7 @@ def users(a: argparse.Namespace) -> None:
 
 def main() -> None:
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    cli.add_argument("step", choices=["store", "survey", "nodes", "job", "users", "report"])
+    cli.add_argument("step", choices=["store", "survey", "nodes", "limit", "job", "users", "report"])
     cli.add_argument("data", type=Path)
     cli.add_argument("logs", type=Path, nargs="?")
     cli.add_argument("--credentials", type=Path, default=os.environ.get("SEAMLINE_CREDENTIALS"))
@@ -313,7 +338,7 @@ def main() -> None:
         turn = int("0" + "".join(filter(str.isdigit, a.host)))
         nearest = a.host if a.host in a.stores else a.stores[turn % len(a.stores)]
         os.environ["AWS_ENDPOINT_URL"] = f"http://{nearest}:{SURVEY_PORT}"
-    steps = {"store": store, "survey": survey, "nodes": nodes, "users": users}
+    steps = {"store": store, "survey": survey, "nodes": nodes, "limit": limit, "users": users}
     steps |= {"job": lambda a: job(a, flags), "report": lambda a: report(a.data)}
     steps[a.step](a)
 

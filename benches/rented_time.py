@@ -128,6 +128,10 @@ def report(folder: Path) -> None:
         parts = ", ".join(f"{kind} {it / gigapixels:.3f}" for kind, it in cents.items())
         print(f"\n{gigapixels:.2f} gigapixels took {end - start:.0f} s on {cores} cores.")
         print(f"Each cost {sum(cents.values()) / gigapixels:.3f} cents ({parts}).")
+        if links := sorted(lines(path)[0]["bytes_a_second"] / 1e6 for path in folder.rglob("limit.json")):
+            least = began["stored_bytes"] / 1e6 / sum(links)
+            print(f"The links bring {sum(links):.0f} MB/s, {links[0]:.0f} to {links[-1]:.0f} each.")
+            print(f"So the limit is {least:.0f} s, and the job took {(end - start) / least:.2f} times that.")
         print(f"The solvers took {spent['solvers'] / gigapixels:.0f} ns a pixel.")
         print(
             f"The input's {began['stored_bytes'] / 1e9:.0f} GB were read {asked['bytes_served'] / began['stored_bytes']:.2f} times."

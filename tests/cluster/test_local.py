@@ -11,6 +11,7 @@ import pytest
 import jobs
 import network
 import rig
+import writers
 
 SMALL = ("mosaic:100x150,seed=2", "--tile", 32)
 
@@ -222,3 +223,13 @@ def test_remembered_roots_can_be_withdrawn(up, tmp_path):
     cluster.up("--reset-roots")
     refused = publish("withdrawn.npy")
     assert refused.returncode == 2 and "--allow-write" in refused.stderr
+
+
+@writers.needs_strace
+def test_starting_a_node_does_not_wait_for_the_memory_of_other_programs(up, tmp_path):
+    """Reading a command line does, for as long as that process is starved."""
+    cluster, trace = up(1), tmp_path / "trace"
+    tracer = "strace", "-qq", "-o", trace, "--trace=%file"
+    subprocess.run([*tracer, *jobs.command("cluster", "add", cluster.folder)], check=True, timeout=rig.HANG_SECONDS)
+    assert f"/proc/{cluster.pids['n1']}/cmdline" in trace.read_text()
+    assert f"/proc/{os.getpid()}/cmdline" not in trace.read_text()

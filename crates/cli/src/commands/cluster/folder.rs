@@ -145,7 +145,10 @@ impl Folder {
     /// Refuses while any node runs in a copy of this folder, or in its original. A node from here would join that cluster.
     pub fn check_no_twin_runs(&self) -> Result<(), Failure> {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        // Reading a command line waits for that process's memory, which a starved one can hold for a minute. A link does not.
+        let mut pids =
+            pids.filter(|pid| fs::read_link(format!("/proc/{pid}/fd/1")).is_ok_and(|to| is_a_nodes_log(&to)));
         match pids.find_map(|pid| ClusterFile::twin_of(&self.path, &self.plan.cluster.id, pid)) {
             None => Ok(()),
             Some(twin) => Err(Failure::Failed(format!(
@@ -216,4 +219,12 @@ fn replace(path: &Path, line: &str) -> io::Result<()> {
 
 pub fn unusable(path: &Path, why: io::Error) -> Failure {
     Failure::BadInput(format!("{} cannot be used as a cluster's folder: {why}", path.display()))
+}
+
+/// Whether a file is named as [`Folder::log`] names them, even if it has been rotated or deleted since.
+fn is_a_nodes_log(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.split_once(".log")
+        .and_then(|(node, _)| node.strip_prefix('n'))
+        .is_some_and(|number| number.parse::<u64>().is_ok())
 }

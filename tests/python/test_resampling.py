@@ -197,6 +197,40 @@ def test_codes_are_taken_from_the_nearest_pixel():
     assert ((rasters.read("map.tif") != 255) == (expected == 3)).mean() > 0.999
 
 
+@pytest.mark.parametrize("finer, turn, last", [(3.3, 0, 3), (1, 40, 3), (10, 20, 255), (150, 5, 3)])
+def test_no_pin_is_lost_between_the_centres_of_the_map(finer, turn, last):
+    rng, codes, side = np.random.default_rng(turn), np.array([0, 1, 2, last]), 20 if finer > 99 else 90
+    write("a.tif", BYTES[:, :side, :side], photometric="minisblack")
+    onto_the_map = Affine.translation(3.2, -2.7) @ Affine.rotation(turn) @ Affine.scale(1 / finer)
+    free = 65535 if last == 255 else 255
+    pins = np.full((int(side * finer),) * 2, free, np.uint16)
+    # Each pin is alone in its pixel of the map, and is not at the very edge of that.
+    expected = np.full((side, side), -1)
+    for row, column in rng.integers(len(pins), size=(150, 2)):
+        x, y = onto_the_map @ (column + 0.5, row + 0.5)
+        if min(x, y) > 0 and max(x, y) < side and all(0.03 < it % 1 < 0.97 for it in (x, y)) and expected[int(y), int(x)] < 0:
+            pins[row, column] = expected[int(y), int(x)] = codes[(BYTES[:, int(y), int(x)].argmax() + 1) % 4]
+    write("pins.tif", pins, transform=rasters.TRANSFORM @ onto_the_map, nodata=65535)
+    legend = {"classes": [{"name": f"c{code}", "value": int(code)} for code in codes]}
+
+    def labels(**more):
+        return seamline.label("a.tif", like="a.tif", legend=legend, smoothing=0, **WHOLE, **more).labels
+
+    pinned, plain = labels(pins="pins.tif", tile=32), labels()
+    assert (expected >= 0).sum() > 40 and (pinned == expected)[expected >= 0].all()
+    # A pin as large as a pixel may also lie on a neighbour's centre.
+    assert (pinned != plain)[expected < 0].sum() <= (finer == 1) * (expected >= 0).sum() // 3
+
+
+def test_pins_as_large_as_the_pixels_do_not_spread_when_they_lie_halfway_between():
+    write("a.tif", BYTES[:, :20, :20], photometric="minisblack")
+    plain = seamline.label("a.tif", smoothing=0, **WHOLE).labels
+    pins = np.full((20, 20), 255, np.uint8)
+    pins[10, 10] = min({0, 1, 2, 3} - set(plain[9:12, 9:12].ravel().tolist()))
+    write("pins.tif", pins, transform=rasters.TRANSFORM @ Affine.translation(0.5, 0.5))
+    assert (seamline.label("a.tif", like="a.tif", pins="pins.tif", smoothing=0, **WHOLE).labels != plain).sum() == 1
+
+
 def test_a_guide_with_the_same_pixels_may_have_another_extent():
     scores = write(
         "a.tif",

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::quantise::FLOOR;
 use super::wrapping::{Offsets, delegate};
 use crate::read::Opened;
-use crate::{Legend, Raster, Stamps, rects};
+use crate::read::warp::{Method, is_free_of_pins};
+use crate::{Header, Legend, Raster, Stamps, Target, rects};
 
 /// The most rows and columns whose offset is found at a time.
 const PART: (usize, usize) = (8, 64);
@@ -43,6 +44,21 @@ struct Pinned {
 }
 
 impl Pins {
+    /// Checks those of this name, for a `model` with such a grid and so many labels.
+    pub fn describe(
+        name: &str,
+        (model, grid): (&str, &Header),
+        resamples: bool,
+        (legend, labels): (&Legend, usize),
+    ) -> Result<Pins, InputError> {
+        let describe =
+            |is_255_free| Target::describe_codes_by(Method::Pins { is_255_free }, name, model, grid, resamples);
+        let raster = describe(true)?;
+        // Only the file's nodata value can tell.
+        if raster.is_warped() && !is_255_free(&raster, legend, labels)? { describe(false) } else { Ok(raster) }
+            .map(Pins)
+    }
+
     /// The grid in which a pinned pixel's other classes are ruled out. A hole that was not [filled](Pins::fill) stays one. The temperature is in
     /// the grid's units.
     pub fn hold(
@@ -74,7 +90,7 @@ impl Pins {
     /// One for the pins in each cell of this side, for a model of so many labels.
     pub fn stamps(&self, cell: usize, legend: &Legend, labels: usize) -> Result<Stamps, InputError> {
         let is_255_free = is_255_free(&self.0, legend, labels)?;
-        self.0.sparse_stamps(cell, |pin| is_free(pin, is_255_free))
+        self.0.sparse_stamps(cell, |pin| is_free_of_pins(pin, is_255_free))
     }
 }
 
@@ -86,10 +102,6 @@ fn has_code_255(legend: &Legend, labels: usize) -> bool {
 fn is_255_free(pins: &Raster, legend: &Legend, labels: usize) -> Result<bool, InputError> {
     Ok(!has_code_255(legend, labels)
         || (labels > UNLABELED.into() && !pins.is_nodata(CodeTable::WIDE_NODATA.into())?))
-}
-
-fn is_free(pin: f32, is_255_free: bool) -> bool {
-    pin < 0.0 || pin == f32::from(CodeTable::WIDE_NODATA) || (is_255_free && pin == f32::from(UNLABELED))
 }
 
 impl ClassRaster {
@@ -125,7 +137,7 @@ impl ClassRaster {
             .values
             .into_iter()
             .enumerate()
-            .filter(move |&(i, pin)| pins.valid[i] && !is_free(pin, self.is_255_free));
+            .filter(move |&(i, pin)| pins.valid[i] && !is_free_of_pins(pin, self.is_255_free));
         Ok(pinned.map(move |(i, pin)| (i, class(i, pin))))
     }
 }

@@ -92,11 +92,22 @@ impl Target {
 
     /// Checks codes of classes, which may cover only a part of the grid of a model that has this name.
     pub fn describe_codes(name: &str, model: &str, grid: &Header, resamples: bool) -> Result<Raster, InputError> {
+        Target::describe_codes_by(Method::Nearest, name, model, grid, resamples)
+    }
+
+    /// The same with a method of resampling.
+    pub(crate) fn describe_codes_by(
+        method: Method,
+        name: &str,
+        model: &str,
+        grid: &Header,
+        resamples: bool,
+    ) -> Result<Raster, InputError> {
         if !resamples {
             return Raster::describe(name)?.laid_on(grid, model);
         }
         let (placing, target) = (&Placing::default(), &Target::of(model, grid, true).0);
-        Request { placing, target, method: Method::Nearest, window: &|_| None }.describe(name, None)
+        Request { placing, target, method, window: &|_| None }.describe(name, None)
     }
 
     /// Whether rasters with other pixels are resampled to it.

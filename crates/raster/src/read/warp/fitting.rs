@@ -368,7 +368,7 @@ impl Fitter<'_> {
         if is_torn || !positions.iter().all(is_close) {
             return None;
         }
-        if self.method == Method::Bilinear {
+        if self.method != Method::Nearest {
             let reach = spans.map(|span| if span < AVERAGED_FROM { 1.0 } else { span.min(REACH_MAX.into()) });
             // So that the last digits of a platform's sine do not count.
             patch.reach = fixed(reach).map(|reach| (reach as u32 + 128) & !255);

@@ -9,13 +9,15 @@ mod coarse;
 pub(super) mod fitting;
 mod lattice;
 mod painting;
+mod pinning;
 mod reader;
 mod shares;
 mod signs;
 
 use std::sync::Arc;
 
-use seamline_model::{InputError, Rect};
+use seamline_io::CodeTable;
+use seamline_model::{InputError, Rect, UNLABELED};
 use seamline_store::{Place, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -38,6 +40,13 @@ pub(crate) enum Method {
     Nearest,
     /// It averages finer pixels too, as GDAL's does.
     Bilinear,
+    /// The nearest pixel, or any [pin](pinning) that would else be lost.
+    Pins { is_255_free: bool },
+}
+
+/// Whether this value, in a raster of pins, leaves its pixel free.
+pub(crate) fn is_free_of_pins(value: f32, is_255_free: bool) -> bool {
+    value < 0.0 || value == f32::from(CodeTable::WIDE_NODATA) || (is_255_free && value == f32::from(UNLABELED))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

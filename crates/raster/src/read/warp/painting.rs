@@ -15,6 +15,8 @@ use crate::rects;
 /// The bits after the point of a position that count.
 const FRACTION_BITS: u32 = 11;
 const ONE: i64 = 1 << FRACTION_BITS;
+/// What is added to a position before the other bits are dropped, in pixels.
+pub(super) const ROUNDING: f64 = 0.5 / ONE as f64;
 /// The sum of a pixel's weights.
 const WHOLE: u32 = 1 << (2 * FRACTION_BITS);
 

@@ -9,6 +9,7 @@ use seamline_model::{Image, InputError, Pixels, Rect, vectorised};
 use super::coarse::{Averager, is_coarse};
 use super::lattice::{Patch, split};
 use super::painting::{Bands, Value, is_zero, paint};
+use super::pinning::Pinner;
 use super::{Layer, Method, Warp, shares};
 use crate::manifest::{self, Recent};
 use crate::read::blocks::reading_again;
@@ -105,7 +106,7 @@ impl Reader {
     pub fn new(warp: Arc<Warp>) -> Result<Reader, InputError> {
         let mut reader = Reader { header: warp.header(), warp, nodata: Nodata::Unset, open: Mutex::default() };
         let first = reader.opened(0)?;
-        if reader.warp.method == Method::Nearest {
+        if reader.warp.method != Method::Bilinear {
             reader.nodata = first.source.values.nodata();
         }
         Ok(reader)
@@ -136,7 +137,7 @@ impl Reader {
     fn bands<T: Stored>(&self, rect: Rect) -> Result<Bands<T>, InputError> {
         let mut bands = self.means::<T>(rect, self.header.is_whole)?;
         let is_mixed = || self.touching(rect).any(|(_, _, patch, _)| patch.reach != [0; 2]);
-        if self.warp.layers[0].raster.has_whole_probabilities() && is_mixed() {
+        if self.warp.method == Method::Bilinear && self.warp.layers[0].raster.has_whole_probabilities() && is_mixed() {
             vectorised!(crate::isa(), _S => shares::refine(&mut bands, |part| self.means(part, false)))?;
         }
         Ok(bands)
@@ -153,6 +154,17 @@ impl Reader {
                 // Windows overlap, so no block is ever read just once.
                 (!opened.is_void(window)?).then(|| reading_again(|| T::read(&opened, window))).transpose()
             };
+            if let Method::Pins { is_255_free } = self.warp.method
+                && patch.reach != [0; 2]
+            {
+                let pinner = Pinner { read: &read, pixels_max, is_255_free };
+                for part in rects::parts(part, TILE_SIDE, TILE_SIDE) {
+                    for (part, window) in windows(patch, part, extent, pixels_max) {
+                        pinner.paint(patch, part, window, &mut bands)?;
+                    }
+                }
+                continue;
+            }
             if is_coarse(patch) {
                 Averager { extent, read: &read, pixels_max, is_whole, holds_logits }.paint(patch, part, &mut bands)?;
                 continue;

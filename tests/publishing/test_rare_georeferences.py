@@ -13,7 +13,6 @@ import rasters
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 UNROTATED = pytest.mark.known_bug("W31", fails_with="assert Affine(1.0, 0")
-FLAT = pytest.mark.known_bug("W31", fails_with="assert CRS.from_wkt(")
 
 
 def profile_of_the_map(folder, name, **place):
@@ -29,10 +28,16 @@ def test_a_rotated_map_lies_where_its_input_does(tmp_path, name):
     assert profile_of_the_map(tmp_path, name, transform=transform)["transform"] == transform
 
 
-@pytest.mark.parametrize("name", ["map.tif", pytest.param("map.vrt", marks=FLAT), pytest.param("map.zarr", marks=FLAT)])
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
 def test_a_map_keeps_a_vertical_crs(tmp_path, name):
     crs = rasterio.CRS.from_user_input("EPSG:32633+5773")
     assert profile_of_the_map(tmp_path, name, crs=crs)["crs"] == crs
+    scores, beliefs = tmp_path / "scores.tif", tmp_path / name.replace("map", "beliefs")
+    jobs.succeed("marginals", scores, *rasters.LOGITS, "-o", beliefs)
+    for again in tmp_path / "again.tif", tmp_path / "again.zarr":
+        jobs.succeed("label", beliefs, "--scores", "probabilities", "--guide", scores, "-o", again)
+        with rasterio.open(again) as raster:
+            assert raster.crs == crs
 
 
 @pytest.mark.parametrize(

@@ -30,6 +30,8 @@ pub(super) fn of(array: &ArrayMetadata) -> Result<Option<String>, String> {
     let holders = || array.placing_attributes(usize::MAX);
     let mut stated = holders().flat_map(|attributes| POINTERS.iter().filter_map(|it| attributes.pointer(it)));
     let crs = stated.find_map(|crs| as_text(crs).transpose()).transpose()?;
+    let adds_heights = |text: &&str| crs.as_deref().is_some_and(|code| Georef::adds_heights(text, code));
+    let crs = stated.filter_map(Value::as_str).find(adds_heights).map(String::from).or(crs);
     if crs.is_none() && holders().any(|attributes| attributes.get("grid_mapping_name").is_some()) {
         return Err(format!("its CRS is given only by CF's parameters; {HOW_TO_STATE}"));
     }

@@ -51,7 +51,6 @@ def write_legend():
     Path("legend.json").write_text(json.dumps({"classes": [{"name": f"class {it}", "value": int(it)} for it in CODES]}))
 
 
-@pytest.mark.known_bug("AP3", fails_with='"afresh" in')
 def test_two_neighbours_whose_classes_were_swapped_count_as_corrected():
     write_legend()
     truth = parcels(0, 8, 16)

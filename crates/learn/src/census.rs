@@ -4,6 +4,7 @@
 //! A square is drawn by a hash of its place, so a change elsewhere does not change the draw.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_model::report::Digest;
@@ -22,9 +23,15 @@ pub const SIDE: usize = 128;
 pub const SHIFT: u64 = SIDE as u64 / 2;
 /// Annotations are read in strips of so many squares.
 const STRIP_SQUARES: u32 = 32;
-/// A [`Ledger`] counts each annotation's pixels in *cells* of this side, and has so many counters for all of those.
-const CELL_SIDE: usize = 32;
-const COUNTERS: u64 = 1 << 18;
+/// A [`Ledger`] counts each annotation's pixels in the *cells* of two meshes. A gain hides a loss in the same counter.
+/// Fine cells keep neighbours apart, and coarse ones are so few that even a large gain leaves most counters alone.
+const MESHES: [Mesh; 2] = [Mesh { side: 32, counters: 0..1 << 18 }, Mesh { side: 4, counters: 1 << 18..5 << 16 }];
+
+/// The side of some cells, and the counters that they share.
+struct Mesh {
+    side: usize,
+    counters: Range<u32>,
+}
 
 /// A square of a scene, by its row and column among the squares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,7 +82,7 @@ fn mix(number: u64) -> u64 {
 }
 
 /// What a weights file keeps of all annotations. Its entries are shared by a hash of a scene's name and a place, so it stays
-/// under 2 MB, and its sums wrap around.
+/// at about 2 MB, and its sums wrap around.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     /// A digest of the squares of each *account*, which shows where anything has changed.
@@ -85,10 +92,11 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// The pixels by which its counters exceed those of `other`, each by itself.
+    /// The pixels by which its counters exceed those of `other`, each by itself, on the mesh that shows the most.
     fn excess_over(&self, other: &Ledger) -> u64 {
         let excess = |(counter, count): (&u32, &u32)| count.saturating_sub(*other.counters.get(counter).unwrap_or(&0));
-        self.counters.iter().map(excess).map(u64::from).sum()
+        let on_mesh = |mesh: Mesh| self.counters.range(mesh.counters).map(excess).map(u64::from).sum();
+        MESHES.map(on_mesh).into_iter().fold(0, u64::max)
     }
 }
 
@@ -183,7 +191,8 @@ impl Census {
             let counted = Square::covering(scene, strip).filter_map(|square| {
                 let seed = mix(name ^ square.place_hash());
                 let (left, width) = square.rect(strip).map(|rect| ((rect.left - strip.left) as usize, rect.width))?;
-                let tally = tally(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]), &keys, seed);
+                let rows = Vec::from_iter(labels.chunks_exact(strip.width).map(|row| &row[left..][..width]));
+                let tally = tally(&rows, &keys, seed);
                 let entry = Entry { square, pixels: tally.counts.iter().sum(), account: seed as u16 };
                 (entry.pixels > 0).then_some((entry, tally))
             });
@@ -191,6 +200,7 @@ impl Census {
         };
         let strips: Vec<_> =
             (0..scenes.len()).flat_map(|at| strips(scenes[at].extent()).map(move |it| (at, it))).collect();
+        let mut counters = vec![0; MESHES[1].counters.end as usize];
         workers::for_each(workers, &strips, count, |&(scene, _), counted| {
             for (entry, Tally { digest, counts, cells }) in counted {
                 for ((total, richest), count) in census.class_pixels.iter_mut().zip(&mut census.richest).zip(counts) {
@@ -201,11 +211,12 @@ impl Census {
                 let add = |sum: &mut u32, part: u32| *sum = sum.wrapping_add(part);
                 add(census.ledger.digests.entry(entry.account).or_default(), digest);
                 for (counter, count) in cells {
-                    add(census.ledger.counters.entry(counter).or_default(), count.into());
+                    add(&mut counters[counter as usize], count.into());
                 }
                 census.entries.push(entry);
             }
         })?;
+        census.ledger.counters = (0..).zip(counters).filter(|&(_, count)| count > 0).collect();
         Ok(census)
     }
 
@@ -257,21 +268,32 @@ fn strips(extent: Rect) -> impl Iterator<Item = Rect> {
 }
 
 /// That of the rows of one square.
-fn tally<'a>(rows: impl Iterator<Item = &'a [Label]>, keys: &[Label; 256], seed: u64) -> Tally {
-    const ACROSS: usize = SIDE / CELL_SIDE;
-    let hash = |place: usize, label: usize| mix(seed ^ (place << 8 | usize::from(keys[label])) as u64);
-    let (mut digest, mut in_cells) = (0u32, [[0u16; 256]; ACROSS * ACROSS]);
-    for (y, row) in rows.enumerate() {
+fn tally(rows: &[&[Label]], keys: &[Label; 256], seed: u64) -> Tally {
+    let hash = |place: usize, label: Label| mix(seed ^ (place << 8 | usize::from(keys[usize::from(label)])) as u64);
+    let mut tally = Tally { digest: 0, counts: [0; 256], cells: Vec::new() };
+    for (y, row) in rows.iter().enumerate() {
         for (x, &label) in row.iter().enumerate().filter(|(_, label)| **label != UNLABELED) {
-            digest = digest.wrapping_add((hash(y * SIDE + x, label.into()) >> 32) as u32);
-            in_cells[y / CELL_SIDE * ACROSS + x / CELL_SIDE][usize::from(label)] += 1;
+            tally.digest = tally.digest.wrapping_add((hash(y * SIDE + x, label) >> 32) as u32);
+            tally.counts[usize::from(label)] += 1;
         }
     }
-    let mut tally = Tally { digest, counts: [0; 256], cells: Vec::new() };
-    for (cell, counts) in in_cells.iter().enumerate() {
-        for (label, &count) in counts.iter().enumerate().filter(|(_, count)| **count > 0) {
-            tally.counts[label] += count;
-            tally.cells.push(((hash(cell, label) % COUNTERS) as u32, count));
+    if tally.counts == [0; 256] {
+        return tally;
+    }
+    let (mut counts, mut present) = ([0u16; 256], Vec::new());
+    for Mesh { side, counters } in MESHES {
+        for (down, rows) in rows.chunks(side).enumerate() {
+            for (across, left) in (0..rows[0].len()).step_by(side).enumerate() {
+                let labels = rows.iter().flat_map(|row| row[left..].iter().take(side));
+                for &label in labels.filter(|&&label| label != UNLABELED) {
+                    present.extend((counts[usize::from(label)] == 0).then_some(label));
+                    counts[usize::from(label)] += 1;
+                }
+                tally.cells.extend(present.drain(..).map(|label| {
+                    let counter = hash(down * (SIDE / side) + across, label) % counters.len() as u64;
+                    (counters.start + counter as u32, std::mem::take(&mut counts[usize::from(label)]))
+                }));
+            }
         }
     }
     tally
@@ -338,6 +360,7 @@ mod tests {
         assert_eq!(withdrawn(&[(70, 170, 1)], &[(100, 102, 0)]), 10_000);
         assert_eq!(withdrawn(&[(100, 102, 1)], &[(70, 170, 0)]), 200);
         assert_eq!(withdrawn(&[(70, 72, 1)], &[(70, 72, 0), (100, 170, 1)]), 200);
+        assert!((790..=800).contains(&withdrawn(&[(64, 68, 1), (68, 72, 0)], &[(64, 68, 0), (68, 72, 1)])));
         assert!(changes(&drawn(&[(70, 72, 1)]), &drawn(&[(72, 74, 1)])).new > 0);
     }
 

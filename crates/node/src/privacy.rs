@@ -103,6 +103,12 @@ impl Service {
         Ok(())
     }
 
+    /// The same on behalf of a job's owner, for whom this node is about to open its model.
+    pub async fn check_owner_may_open_model(&self, job: &JobStatus) -> Result<(), Error> {
+        let user = User { name: job.claim.user.clone(), ..self.user.clone() };
+        Service { user, sees_all_jobs: false, ..self.clone() }.check_may_open_model(job.job).await
+    }
+
     /// The published outputs among a job's files. The job has pinned those, so the answer is kept while it is in use.
     async fn results_read_by(&self, job: JobId) -> Result<Authors, Error> {
         type Survey = Arc<OnceCell<Authors>>;

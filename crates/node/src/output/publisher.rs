@@ -215,6 +215,12 @@ impl Attempt<'_> {
         self.check_first_in_line().await?;
         let mut applicant = service.applicant(&status.claim.user, Some(status.job.to_string())).await?;
         applicant.is_operator = self.reservation.is_of_operator.unwrap_or(applicant.is_operator);
+        if !applicant.is_operator && (to.confidence.is_some() || to.trust_map.is_some()) {
+            service.check_owner_may_open_model(status).await.map_err(|error| match error {
+                Error::Forbidden(why) => Fault::Final(format!("{why}, so only its result can be fetched")),
+                error => Fault::Failed(error),
+            })?;
+        }
         let order = Order { to: to.clone(), applicant, task: best.task, model: best.model };
         let reservation = self.reservation_in_force(&order).await?;
         if !matches!(service.record(status.job, Publication::Pending(1)).await?, Some(Publication::Pending(_))) {

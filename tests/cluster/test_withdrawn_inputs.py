@@ -1,4 +1,4 @@
-"""Open bugs that take minutes or a steady machine to show, so `make test` leaves this file out: a withdrawal during a job."""
+"""A map that is unshared while somebody else's job reads it."""
 
 from pathlib import Path
 
@@ -47,6 +47,5 @@ def has_published_confidence(folders, is_withdrawn):
     return sure.exists()
 
 
-@pytest.mark.known_bug("AC3", fails_with="has_published_confidence(")
 def test_a_detached_job_publishes_no_confidence_after_unshare(folders):
     assert not has_published_confidence(folders, is_withdrawn=True)

@@ -113,6 +113,5 @@ def undo_a_colleagues_pins(folder, up, dates, name):
     assert "undo" in told or "warning" in told, "neither the command nor the job's status says that pins are gone"
 
 
-@pytest.mark.known_bug("PB17", fails_with='"undo" in told or "warning" in told')
 def test_a_detached_update_of_a_series_warns_of_pins_that_are_gone(tmp_path, up):
     undo_a_colleagues_pins(tmp_path, up, 2, "{date}.tif")

@@ -135,6 +135,12 @@ impl Updating {
         Ok(Note { has_changed, undoes_pins, ..Note::default() })
     }
 
+    /// A tile's pixels, if the parent has pins there that are now gone or of another class. Only a tile with pins is read.
+    pub fn undone_pins(&self, tile: TileId) -> Result<Option<Rect>, InputError> {
+        let has_had_pins = !output::decode_input(&self.parent.output(tile)?).pin_mask.is_empty();
+        Ok((has_had_pins && self.examine(tile)?.undoes_pins).then(|| self.series.tiling().rect(tile)))
+    }
+
     /// The parent's output, if it has labels that a visit can start from.
     fn inheritance(&self, tile: TileId) -> Result<Bytes, InputError> {
         let (model, rect, output) = (&self.series.model, self.series.tiling().rect(tile), self.parent.output(tile)?);

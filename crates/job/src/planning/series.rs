@@ -1,14 +1,14 @@
 //! Plans the update of a series. Its tiles find out for themselves what has changed.
 
 use seamline_io::OutputError;
-use seamline_model::InputError;
+use seamline_model::{InputError, TileId};
 use seamline_publish::Log;
-use seamline_raster::Calibration;
+use seamline_raster::{Calibration, side_by_side};
 
 use super::{Planned, refusals};
 use crate::model::Packed;
 use crate::output::{Index, RUN, solution};
-use crate::update::{SeriesPlan, UPDATE};
+use crate::update::{SeriesPlan, SeriesUpdate, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Goal, Model, Settings, Task};
 
 /// Plans the update of the maps that a command has found at OUT, and gives the model, with those of their scales of contrast
@@ -17,6 +17,7 @@ pub fn plan_series_update<E: From<InputError> + From<OutputError>>(
     beginning: &Beginning,
     settings: &Settings,
     mut model: Model,
+    threads: usize,
 ) -> Result<(Model, Planned), E> {
     let (log, _) = beginning.log()?.finish_commit()?;
     let refusal = |why: &str| refusals::refusal(&log, why);
@@ -60,6 +61,11 @@ pub fn plan_series_update<E: From<InputError> + From<OutputError>>(
     }
     let answer = parent.version.answer().ok_or_else(no_solution)?.into();
     let plan = SeriesPlan { version: parent.version.number, answer, section_side: index.section_side as u64, sections };
-    settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
-    Ok((model, Planned { settings, blobs, ..Planned::default() }))
+    let update = SeriesUpdate { config, plan: Packed::from(plan) };
+    settings.insert(UPDATE.into(), serde_json::json!(update.plan));
+    let series = about.series(model.open()?.grids().to_vec(), config)?;
+    let tiles = Vec::from_iter((0..series.tiling().tiles()).map(TileId));
+    let program = update.program_with(series, &blobs)?;
+    let undone_pins = side_by_side(&tiles, threads, |&tile| program.undone_pins(tile))?.into_iter().flatten().collect();
+    Ok((model, Planned { settings, blobs, undone_pins, ..Planned::default() }))
 }

@@ -3,8 +3,9 @@
 use std::cell::Cell;
 
 use seamline_job::{
-    Beginning, Change, Focus, InPlace, Model, Planned, Reading, Task, UpdateRequest, plan_series_update, plan_update,
+    Beginning, Change, Focus, InPlace, Model, Planned, Reading, UpdateRequest, plan_series_update, plan_update,
 };
+use seamline_model::Rect;
 use seamline_node::Client;
 use seamline_node::api::{BestView, JobId, State};
 
@@ -72,7 +73,7 @@ impl JobOptions {
             return Ok((with_focus(None)?, Planned { settings: settings.clone(), ..Planned::default() }));
         };
         if reading.series.is_series() {
-            return plan_series_update(beginning, settings, with_focus(None)?);
+            return plan_series_update(beginning, settings, with_focus(None)?, self.threads());
         }
         let needs_whole_model = [&files.confidence, &files.trust_map, &files.certificate].iter().any(|it| it.is_some());
         let (changes, threads) = (&files.changed, self.threads());
@@ -94,26 +95,13 @@ pub(super) fn answer_in_place(in_place: InPlace, best: BestView, frontend: &mut 
     Answer { files, written, best, window: None }
 }
 
-fn warn_of_undone_pins(tiles: u64, [top, left]: [u64; 2], frontend: &mut impl Frontend) {
-    frontend.warn(&format!(
-        "this undoes corrections: in {tiles} of its tiles, the first at row {top} and column {left}, the map has pins that \
-         are now gone or of another class. If they are somebody else's, give the pins of both and update again"
-    ));
-}
-
-/// Tells of the pins that the update of a series undoes, which only its tiles can find.
-pub(super) fn warn_after(task: &Task, done: &serde_json::Value, frontend: &mut impl Frontend) {
-    let update = &done["update"];
-    if let (Task::UpdateSeries(_), Some(tiles @ 1..)) = (task, update["undone_tiles"].as_u64()) {
-        let first = ["top", "left"].map(|key| update["first_undone"][key].as_u64().unwrap_or(0));
-        warn_of_undone_pins(tiles, first, frontend);
-    }
-}
-
 /// Tells what an update that is about to run does beyond what was asked.
 pub(super) fn warn_of(planned: &Planned, frontend: &mut impl Frontend) {
-    if let Some(first) = planned.undone_pins.first() {
-        warn_of_undone_pins(planned.undone_pins.len() as u64, [first.top, first.left], frontend);
+    if let (tiles, Some(Rect { top, left, .. })) = (planned.undone_pins.len(), planned.undone_pins.first()) {
+        frontend.warn(&format!(
+            "this undoes corrections: in {tiles} of its tiles, the first at row {top} and column {left}, the map has pins that \
+             are now gone or of another class. If they are somebody else's, give the pins of both and update again"
+        ));
     }
     if planned.lacks_versions && !planned.is_outdated {
         frontend.notes()(

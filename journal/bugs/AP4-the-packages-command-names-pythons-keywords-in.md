@@ -1,6 +1,6 @@
 # AP4. The package's command names Python's keywords in some refusals
 
-**Found by** a tester who attacked the fixes of the Python package. It is open, and has no test yet.
+**Found by** a tester who attacked the fixes of the Python package.
 
 **Kind.** A misleading message only. **A regression** of 4f7e2659.
 
@@ -14,4 +14,6 @@
 
 **Cause.** `with_rasters` and the night now call `_native.files_by_date` and `_native.Outline`, whose errors are respelled as keywords. `_commands.run` turns only `name=True` back.
 
-**Proposed fix.** Keep the engine's spelling on the error, and print that in `_commands.run`.
+**Fix.** While the package runs a command line, the engine's errors keep their spelling. To keep both spellings on the error would not do, since a night wraps errors in its own.
+
+**Test.** `test_the_packages_command_names_flags_and_its_functions_name_keywords`.

@@ -2,12 +2,12 @@
 
 **Who found it.** A tester who attacked the later fixes of the cluster and of outputs.
 
-**State.** Open. It is a regression from 41c643d4: 0.6.0 does not have it.
+**Kind.** It was a regression from 41c643d4: 0.6.0 does not have it.
 
 **How it shows.** `rasterize` or `sheets` writes a file while the clock is ten minutes or a day ahead, and ends. With the right time, the same command then fails with "a command has published there since this one began", which is untrue. So does a repeat, and `--overwrite` does not help. By the code, that lasts until the clock has passed the recorded time. [TL2](TL2-vector-files-before-the-place.md) names this as a cost, but docs/outputs.md still promises that clocks take part only for `--detach`.
 
 **The cause.** `PlainFile::begun_at` takes every claim that is dated after the command's start for a later writer's, even one that is dated in the future.
 
-**A proposed fix.** `rasterize` knows its output, so it can read the log first of all, and take a missing folder for an empty log. `sheets` can read the logs that fit its pattern, as a series does with `DatedLogs`. At the least, a claim that is dated after the present cannot have been made since the start by this clock.
+**The fix.** Both commands read their logs first of all, as every other writer does, and no clock takes part. `sheets` reads all logs that fit its pattern, as a series does.
 
-**Test.** `test_a_file_can_be_replaced_after_a_writer_whose_clock_was_ahead`. It passes with an offset of 0.
+**Test.** `test_a_file_can_be_replaced_after_a_writer_whose_clock_was_ahead`.

@@ -1,6 +1,6 @@
 # BR3. The seasons of a guide are dealt out to the years of a series
 
-**Found by** a tester who attacked the fixes of reading. It is open. Its test, which is expected to fail, is in `tests/python/test_unusual_inputs.py`.
+**Found by** a tester who attacked the fixes of reading.
 
 **Kind.** A wrong answer or a refusal, and mild. It is a regression of 411ae0bc: 0.6.0 does not have it. The journal of TL12 names the cost, but the manual does not, and no note in `changes/` says that such a call is refused.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `has_dates` (`python/seamline/_series.py`) goes by a dimension's name, and `WORDS_FOR_DATES` has `season`, `month`, `week` and `day`, which name the bands of composites too. Without a coordinate, `by_own_dates` deals the parts out by position.
 
-**Proposed fix.** For a guide, let those four words count only if the coordinate has times or the series' dates. Or else refuse one without a coordinate too, and announce both refusals as breaking.
+**Fix.** For a guide, those four words count only if the coordinate has times or the series' dates, or if the guide has a further dimension for its bands. Pins have no bands, so for them the words count as before.
+
+**Test.** `test_a_guide_of_seasons_serves_every_year_of_a_series`.

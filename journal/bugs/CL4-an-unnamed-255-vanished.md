@@ -6,10 +6,8 @@
 
 **Cause.** `Map` took 255 for no data whenever the map had names and none for 255. `diff` had a copy of that rule.
 
-**Fix.** One rule, `Map.has_room_for_255`, serves all products. 255 stands for no data only in a map that has no mark of its own for that, and whose named classes all lie below it. Otherwise it is listed by its number, like any code without a name.
-
-**What is left.** The engine tells Python only whether a raster *can* have holes, and neither its type nor its nodata value. So a map of 16 bits without a nodata value, whose named codes are all below 255, still has holes at 255.
+**Fix.** One rule, `Map.has_room_for_255`, serves all products. 255 stands for no data only in a map of bytes that has no mark of its own for that, and whose named classes all lie below it. Otherwise it is listed by its number, like any code without a name.
 
 **Test.** `test_an_unnamed_255_is_a_class_of_a_map_that_does_not_need_it_for_holes`.
 
-**Cost.** A VRT, a mosaic or a raster of floats can always have holes. If such a map uses 255 for them without declaring it, those pixels now show as a class "255". Every map that Seamline writes declares its holes.
+**Cost.** A VRT, a mosaic or a raster of a wider type has room for another mark. If such a map uses 255 for them without declaring it, those pixels now show as a class "255". Every map that Seamline writes declares its holes.

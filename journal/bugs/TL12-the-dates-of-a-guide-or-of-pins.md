@@ -10,4 +10,4 @@
 
 **Tests.** `test_pins_hold_only_on_their_own_dates_beside_paths` and `test_a_guide_for_each_date_may_be_one_xarray_beside_paths`.
 
-**Cost.** In a series, a guide whose bands lie along a dimension such as `month` must now call that `band`.
+**Cost.** At first a guide's dimension of months or seasons was always taken for dates, which was BR3.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_command_that_waits_for_a_vector_file_replaces_no_later_result`.
 
-**The cost.** No further request. `sheets` and `rasterize` go by clocks: on a share, one may fail needlessly just after a writer whose clock is ahead, and may not notice a later one whose clock is behind.
+**The cost.** No further request. `sheets` and `rasterize` go by clocks: on a share, one may fail needlessly just after a writer whose clock is ahead, and may not notice a later one whose clock is behind. That was BC2, and both now read their logs first.

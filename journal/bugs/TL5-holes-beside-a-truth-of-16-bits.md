@@ -8,8 +8,8 @@
 
 **Fix.** A result with holes states its nodata value wherever it is given as a raster, as its file does.
 
-**What is left.** A `.npy` and a bare array cannot state one. For those, `evaluate` must let only a map that is wider than bytes take over the truth's reading.
+A `.npy` and a bare array cannot state one. So beside such a truth, the 255 of any map of bytes is a class only if some truth has pixels of that code. Where that turns out so, the pairs are counted once more.
 
-**Test.** `test_the_holes_of_a_result_are_no_class_beside_a_truth_of_16_bits`.
+**Tests.** `test_the_holes_of_a_result_are_no_class_beside_a_truth_of_16_bits`, `test_the_holes_of_a_map_of_bytes_are_no_class_beside_any_truth` and `test_the_255_of_a_map_of_bytes_is_a_class_if_a_truth_has_that`.
 
-**Cost.** One pass over the labels.
+**Cost.** One pass over the labels, and a second evaluation in that rare case.

@@ -191,6 +191,7 @@ def run(words: list[str], program: Callable[[list[str]], int]) -> int:
             stream.reconfigure(encoding="utf-8", errors="surrogateescape")
     if command == "help" and rest[:1] and rest[0] in (*COMMANDS, *EXTENDED):
         return run([rest[0], "--help"], program)
+    spoke_in_flags = _native.speak_in_flags(True)
     try:
         if own := COMMANDS.get(command):
             own(Parser(f"seamline {command}", description=own.__doc__), rest)
@@ -209,4 +210,6 @@ def run(words: list[str], program: Callable[[list[str]], int]) -> int:
         message = re.sub(r"(\w+)=True", lambda keyword: "--" + keyword[1].replace("_", "-"), str(error))
         print(f"error: {message}", file=sys.stderr)
         return 2 if isinstance(error, BadInput) else 1
+    finally:
+        _native.speak_in_flags(spoke_in_flags)
     return program(words)

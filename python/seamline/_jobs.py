@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 
     from ._options import LabelOptions, LearnOptions, MarginalsOptions, Place
 
+FURTHER_OUTPUTS = ("confidence", "trust_map", "certificate", "change")
+
 
 def label(
     model: Model, output: Place | None = None, *, progress: Progress = None, **options: Unpack[LabelOptions]
@@ -74,19 +76,37 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         file = stage.result_path(kind.ENDING) if output is None else output
         seen: list[Event] = []
         try:
-            confidence, trust_map, certificate, change = map(options.get, ("confidence", "trust_map", "certificate", "change"))
+            confidence, trust_map, certificate, change = map(options.get, FURTHER_OUTPUTS)
             places = places_of(file, confidence, trust_map, certificate, change, written_dates(model))
             drawn = [options.get("annotations"), options.get("validate")]
             places.check_apart(list(filter(is_polygons, drawn)), [file])
-            answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places, stage.origins), progress, seen)
+            keywords = stage.keywords(model, options | {"output": file})
+            answer = wait(_native.run(goal, keywords, places, stage.origins), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":
                 say_what_goes_on(interrupt, seen[0]["job"])
             raise
         like = with_classes(stage.like, answer, has_features=options.get("weights") is not None)
         like = replace(like, time=model.time) if like and isinstance(model, Stack) else like
-        result = kind._of(answer, seen[-1], file, is_kept=output is not None, like=like)
+        is_kept = output is not None
+        if is_kept and is_named(options) and is_replaced(answer) and os.fspath(output).endswith(kind.ENDING):
+            # The job still has the answer, which its file no longer shows.
+            file, is_kept = stage.result_path(kind.ENDING), False
+            only_the_answer = {key: it for key, it in keywords.items() if key not in FURTHER_OUTPUTS} | {"output": os.fspath(file)}
+            answer = wait(_native.run(goal, only_the_answer, places_of(file), stage.origins), False, [])
+        result = kind._of(answer, seen[-1], file, is_kept=is_kept, like=like)
         return checked(replace(result, rounds=rounds_among(seen)), stacklevel=4)
+
+
+def is_named(options: dict[str, Any]) -> bool:
+    """Whether a repeat of the call finds its job again."""
+    return options.get("key") is not None or options.get("state") is not None
+
+
+def is_replaced(answer: dict[str, Any]) -> bool:
+    """Whether a later result lies at the output, which the engine tells by a stamp that no file has."""
+    stamp = answer["written"]["stamp"]
+    return stamp is not None and not any(stamp)
 
 
 def rounds_among(events: list[Event]) -> list[Event]:

@@ -60,9 +60,9 @@ class Map:
     def has_room_for_255(self, names: Collection[int]) -> bool:
         """Whether 255 is a code like any other, among classes with these codes.
 
-        It stands for no data only in a map that has no mark of its own for that, and whose classes all lie below it.
+        It stands for no data only in a map of bytes that has no other mark for that, and whose classes all lie below it.
         """
-        return self.reader.has_holes or max(names, default=255) >= 255
+        return self.reader.has_holes or not self.reader.is_byte or max(names, default=255) >= 255
 
     def name_of(self, code: int) -> str:
         return self.names.get(code, str(code))

@@ -15,7 +15,9 @@ from ._errors import BadInput
 # The keywords that may differ by date, with the axes of one date's array.
 AXES_OF_A_DATE = {"guide": 3, "pins": 2}
 # The last word of a dimension's name that says that it has dates.
-WORDS_FOR_DATES = ("t", "time", "timestamp", "timestep", "date", "datetime", "day", "week", "month", "season", "year")
+WORDS_FOR_DATES = ("t", "time", "timestamp", "timestep", "date", "datetime", "year")
+# These may also name the bands of a composite.
+WORDS_FOR_PERIODS = ("day", "week", "month", "season")
 
 
 @dataclass(frozen=True)
@@ -149,7 +151,7 @@ def by_date(value: Any, key: str, names: list[str], time: Any, coordinate: Any, 
 
 def by_own_dates(value: Any, key: str, names: list[str]) -> Any:
     """An xarray that lacks the model's time axis may have one of its own, whose coordinate then names its dates."""
-    time = next((dimension for dimension in value.dims if has_dates(value, dimension, names)), None)
+    time = next((dimension for dimension in value.dims if has_dates(value, key, dimension, names)), None)
     if time is None or (key == "guide" and value.sizes[time] == 1):
         return value
     parts = [value.isel({time: date}, drop=True) for date in range(value.sizes[time])]
@@ -164,10 +166,12 @@ def by_own_dates(value: Any, key: str, names: list[str]) -> Any:
     return Dated(dict(zip(dates, parts, strict=True)))
 
 
-def has_dates(value: Any, dimension: Any, names: list[str]) -> bool:
-    if str(dimension).lower().rpartition("_")[2].removesuffix("s") in WORDS_FOR_DATES:
+def has_dates(value: Any, key: str, dimension: Any, names: list[str]) -> bool:
+    word, own = str(dimension).lower().rpartition("_")[2].removesuffix("s"), value[dimension].values
+    may_be_bands = key == "guide" and len(value.dims) <= AXES_OF_A_DATE[key]
+    names_dates = dimension in value.coords and set(as_names(own)) <= set(names)
+    if word in WORDS_FOR_DATES or (word in WORDS_FOR_PERIODS and (names_dates or not may_be_bands)):
         return True
-    own = value[dimension].values
     # Bands, rows and columns count from 0 or 1, as dates without names do.
     return bool(own.dtype.kind == "M" or (as_names(own[:1]) not in (["0"], ["1"]) and as_names(own) == names))
 

@@ -7,7 +7,6 @@ import os
 import shutil
 import tempfile
 import threading
-import time
 import warnings
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -60,9 +59,10 @@ def sheets(
     In `output`, `{name}` stands for the polygon's `field`. A sheet is on the map's own grid, and has the pixels whose
     centres its polygon covers, so sheets that share their borders add up to the map. Returns the names of the files.
     """
-    began, pattern = time.time(), os.fspath(output)
+    pattern = os.fspath(output)
     if PLACEHOLDER not in pattern or is_url(pattern) or not pattern.lower().endswith((".tif", ".tiff")):
         raise BadInput(f"{pattern} is no pattern for sheets; give a path on a disk, such as 'sheets/{PLACEHOLDER}.tif'")
+    began = _native.Logs(Path(pattern), PLACEHOLDER)
     source = Map(labels, legend)
     pieces, zones = Pieces([source], threads), Zones(index, field, layer, source.ground, trust_input)
     planned = list(plan(zones, source.ground, pattern, os.fspath(index)))
@@ -117,7 +117,7 @@ def palette_of(name: str) -> dict[int, Any]:
 class Cutter:
     """Writes sheets on any thread, each whole or not at all."""
 
-    def __init__(self, source: Map, nodata: int, overwrite: bool, began: float) -> None:
+    def __init__(self, source: Map, nodata: int, overwrite: bool, began: _native.Logs) -> None:
         self.source, self.nodata, self.overwrite, self.began = source, nodata, overwrite, began
         self.kind = np.uint8 if nodata == BYTE_NO_DATA else np.uint16
         self.palette = {code: it for code, it in palette_of(source.reader.name).items() if code < nodata}

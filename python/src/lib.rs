@@ -26,22 +26,35 @@ mod results;
 mod vectors;
 
 use std::ffi::OsString;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::prelude::*;
 use seamline_cli::{Failure, with_keywords};
+use seamline_node::api::printable_lines;
 
 pyo3::import_exception!(seamline._errors, BadInput);
 pyo3::import_exception!(seamline._errors, Failed);
 pyo3::import_exception!(seamline._errors, Refused);
 
+static SPEAKS_IN_FLAGS: AtomicBool = AtomicBool::new(false);
+
 /// Each kind of failure is an exception here, as it is an exit code in the program.
 fn raise(failure: impl Into<Failure>) -> PyErr {
-    let shown = |why: &str| seamline_node::api::printable_lines(&with_keywords(why));
+    let shown = |why: &str| match SPEAKS_IN_FLAGS.load(Relaxed) {
+        true => printable_lines(why),
+        false => printable_lines(&with_keywords(why)),
+    };
     match failure.into() {
         Failure::BadInput(why) => BadInput::new_err(shown(&why)),
         Failure::Failed(why) => Failed::new_err(shown(&why)),
         Failure::Refused(why) => Refused::new_err(shown(&why)),
     }
+}
+
+/// Says whether this process runs a command line, whose user knows options as flags. Gives what was said before.
+#[pyfunction]
+fn speak_in_flags(is_a_command: bool) -> bool {
+    SPEAKS_IN_FLAGS.swap(is_a_command, Relaxed)
 }
 
 /// Runs the program as the whole process, and gives its exit code. `relaunch` is how to start another like it.
@@ -77,7 +90,10 @@ mod _native {
         outline::{Outline, files_by_date, is_one_image, is_vector, reading_in, scene_to_draw},
         products::{Fleet, Pieces, covered_pixels},
         raster::{Folder, Reader, read_text},
-        results::{NewFile, class_counts, class_pixels, classes, evaluate, georeference, is_current, save_raster},
+        results::{
+            Logs, NewFile, class_counts, class_pixels, classes, evaluate, georeference, is_current, save_raster,
+        },
+        speak_in_flags,
         vectors::copy_with_sidecars,
     };
 

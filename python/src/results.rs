@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use pyo3::prelude::*;
 use seamline_cli::Answer;
 use seamline_io::{OutputError, Staged};
-use seamline_job::{Beginning, Destination, Draft, Inputs, PlainFile};
+use seamline_job::{Beginning, Destination, Draft, EarlierLogs, Inputs, PlainFile};
 
 use crate::jobs::read;
 use crate::raster::Reader;
@@ -108,6 +108,19 @@ pub fn save_raster(
     python.detach(save).map(drop).map_err(raise)
 }
 
+/// See [`EarlierLogs`].
+#[pyclass(frozen)]
+pub struct Logs(Mutex<EarlierLogs>);
+
+#[pymethods]
+impl Logs {
+    #[new]
+    #[pyo3(signature = (name, placeholder = None))]
+    fn now(python: Python<'_>, name: PathBuf, placeholder: Option<&str>) -> PyResult<Logs> {
+        python.detach(|| EarlierLogs::now(&name, placeholder)).map(|logs| Logs(logs.into())).map_err(raise)
+    }
+}
+
 /// A plain file that is being written. Like the program's outputs, it appears whole or not at all.
 #[pyclass]
 pub struct NewFile(Option<(Target, Staged)>);
@@ -121,7 +134,7 @@ enum Target {
 #[pymethods]
 impl NewFile {
     /// Claims a path that is none of the `inputs`, and none of the files that `answer` or the raster `like` was made of.
-    /// A caller that has had slow work to do says when it `began`, in seconds since 1970.
+    /// A caller that has had slow work to do gives the logs that it read when it `began`.
     #[new]
     #[pyo3(signature = (path, answer = None, like = None, inputs = Vec::new(), overwrite = false, began = None))]
     fn claim(
@@ -130,7 +143,7 @@ impl NewFile {
         like: Option<&Reader>,
         inputs: Vec<PathBuf>,
         overwrite: bool,
-        began: Option<f64>,
+        began: Option<&Logs>,
     ) -> PyResult<NewFile> {
         let answer: Option<Answer> = answer.map(|answer| read(answer, "the answer")).transpose()?;
         let all = answer.iter().map(|answer| answer.best.model.inputs.clone()).chain(like.map(Reader::inputs));
@@ -144,7 +157,7 @@ impl NewFile {
             }
             None => {
                 let mut place = match began {
-                    Some(seconds) => PlainFile::begun_at(&path, (seconds * 1e3) as u64)?,
+                    Some(logs) => PlainFile::begun_with(&path, &mut logs.0.lock().unwrap())?,
                     None => PlainFile::begin(&path)?,
                 };
                 place.claim(overwrite).map(|()| Target::Other(place.into()))

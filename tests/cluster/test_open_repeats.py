@@ -15,7 +15,6 @@ def team_at(tmp_path):
     return Team(tmp_path, tmp_path / "maps", "map.tif")
 
 
-@pytest.mark.known_bug("AO4", fails_with="no longer holds this result")
 @pytest.mark.parametrize("goal", ["learn", "label"])
 def test_a_repeated_call_gives_its_result(goal):
     def call(seed):

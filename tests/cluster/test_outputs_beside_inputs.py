@@ -43,7 +43,6 @@ def test_weights_can_be_written_into_the_folder_of_the_held_out_scenes():
 
 
 @pytest.mark.skipif(not shutil.which("faketime"), reason="it needs faketime")
-@pytest.mark.known_bug("BC2", fails_with="since this one began")
 @pytest.mark.parametrize(
     "words",
     [
@@ -60,7 +59,6 @@ def test_a_file_can_be_replaced_after_a_writer_whose_clock_was_ahead(words):
     assert ran.returncode == 0, ran.stderr
 
 
-@pytest.mark.known_bug("BC3", fails_with="is part of the model")
 def test_a_zarr_can_lend_its_grid_to_its_next_version_by_the_name_of_its_array():
     write_inputs()
     jobs.succeed("label", "scores.tif", *OPTIONS, "-o", "map.zarr")

@@ -40,7 +40,8 @@ def write_named(path, codes, names, **options):
 
 
 @pytest.mark.parametrize(
-    "kind, nodata, named", [(np.uint16, 65535, 253), (np.uint8, 254, 253), (np.uint8, 0, 253), (np.uint16, None, 300)]
+    "kind, nodata, named",
+    [(np.uint16, 65535, 253), (np.uint8, 254, 253), (np.uint8, 0, 253), (np.uint16, None, 300), (np.uint16, None, 253)],
 )
 def test_an_unnamed_255_is_a_class_of_a_map_that_does_not_need_it_for_holes(kind, nodata, named):
     codes = kind([[named, 255, 255, named if nodata is None else nodata]])

@@ -1,4 +1,4 @@
-"""Open bugs, which docs/known-issues.md or the README lists: input that only some commands take."""
+"""Input that every command should take alike. docs/known-issues.md lists the bugs that are open."""
 
 import json
 import subprocess
@@ -83,12 +83,10 @@ def write_legend(values=(0, 1, 2)):
     return "--legend", "legend.json"
 
 
-@pytest.mark.known_bug("TL5", fails_with='"map.npy", "truth.tif"')
-@pytest.mark.parametrize("kind", [np.uint16])
-def test_the_holes_of_a_map_of_bytes_are_no_class_beside_any_truth(kind):
+def test_the_holes_of_a_map_of_bytes_are_no_class_beside_any_truth():
     classes = fields(64, 64)
     write("scores.tif", np.where(np.arange(64) < 16, np.float32("nan"), sure(classes)))
-    write("truth.tif", classes.astype(kind), nodata=np.iinfo(kind).max)
+    write("truth.tif", classes.astype(np.uint16), nodata=65535)
     for name in "map.tif", "map.npy":
         succeed("label", "scores.tif", *PROBABILITIES, "-o", name)
     expected = report("evaluate", "map.tif", "truth.tif")["mean_iou"]
@@ -96,15 +94,27 @@ def test_the_holes_of_a_map_of_bytes_are_no_class_beside_any_truth(kind):
     assert seamline.evaluate(seamline.label("scores.tif", scores="probabilities"), "truth.tif")["mean_iou"] == expected
 
 
-@pytest.mark.known_bug("TL6", fails_with="found == dict(zip(NAMES, np.bincount(classes.ravel()).tolist")
-@pytest.mark.parametrize("last", [300])
-def test_a_png_has_the_codes_of_its_legend_or_is_refused(last):
+def test_the_255_of_a_map_of_bytes_is_a_class_if_a_truth_has_that():
+    codes = np.array([1, 2, 255])[fields(64, 64)]
+    write("truth.tif", np.uint16(codes), nodata=65535)
+    np.save("map.npy", np.uint8(codes))
+    assert report("evaluate", "map.npy", "truth.tif")["mean_iou"] == 1
+
+
+@pytest.mark.parametrize("last", [30, 300])
+def test_a_png_has_the_codes_of_its_legend_or_cannot_be_taken_for_a_map(last):
     classes, codes = fields(64, 64), np.array([1, 2, last])
     write("scores.tif", sure(classes))
     legend = write_legend(codes.tolist())
-    if not is_refused("label", "scores.tif", *PROBABILITIES, "--smoothing", 0, *legend, "-o", "map.png"):
-        found = {it["name"]: it["pixels"] for it in report("areas", "map.png", *legend)["classes"]}
-        assert found == dict(zip(NAMES, np.bincount(classes.ravel()).tolist(), strict=True))
+    succeed("label", "scores.tif", *PROBABILITIES, "--smoothing", 0, *legend, "-o", "map.png")
+    with rasterio.open("map.png") as picture:
+        pixels = picture.read()
+    if last < 255:
+        assert (pixels == codes[classes]).all()
+    else:
+        pairs = np.unique(np.vstack([pixels, classes[None]]).reshape(5, -1), axis=1)
+        assert pairs.shape[1] == np.unique(pairs[:3], axis=1).shape[1] == 3 and (pixels[3] == 255).all()
+        assert is_refused("areas", "map.png", *legend)
 
 
 @pytest.mark.known_bug("TL8", fails_with="on a different grid")

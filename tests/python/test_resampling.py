@@ -208,7 +208,12 @@ def test_no_pin_is_lost_between_the_centres_of_the_map(finer, turn, last):
     expected = np.full((side, side), -1)
     for row, column in rng.integers(len(pins), size=(150, 2)):
         x, y = onto_the_map @ (column + 0.5, row + 0.5)
-        if min(x, y) > 0 and max(x, y) < side and all(0.03 < it % 1 < 0.97 for it in (x, y)) and expected[int(y), int(x)] < 0:
+        if (
+            min(x, y) > 0
+            and max(x, y) < side
+            and all(0.03 < it % 1 < 0.97 for it in (x, y))
+            and expected[int(y), int(x)] < 0
+        ):
             pins[row, column] = expected[int(y), int(x)] = codes[(BYTES[:, int(y), int(x)].argmax() + 1) % 4]
     write("pins.tif", pins, transform=rasters.TRANSFORM @ onto_the_map, nodata=65535)
     legend = {"classes": [{"name": f"c{code}", "value": int(code)} for code in codes]}

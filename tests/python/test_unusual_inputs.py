@@ -68,7 +68,6 @@ def test_a_night_chooses_the_bands_of_a_mosaic_on_several_grids():
     succeed("nightly", "nights", *inputs, "--learn-flags", f"{reading} --windows 0", "--label-flags", reading)
 
 
-@pytest.mark.known_bug("BR3", fails_with="the seasons were taken for years")
 def test_a_guide_of_seasons_serves_every_year_of_a_series():
     years = [write(f"{year}.tif", parcels(year)[1]) for year in (2020, 2021, 2022)]
     seasons = parcels(1)[1]
@@ -78,3 +77,16 @@ def test_a_guide_of_seasons_serves_every_year_of_a_series():
 
     named = xarray.DataArray(seasons, dims=("season", "y", "x"))
     assert digest_with(named) == digest_with(seasons), "the seasons were taken for years"
+    assert digest_with(named.assign_coords(season=["spring", "summer", "autumn"])) == digest_with(seasons)
+    by_year = digest_with([season[None] for season in seasons])
+    assert digest_with(named.assign_coords(season=[2020, 2021, 2022])) == by_year != digest_with(seasons)
+
+
+def test_the_packages_command_names_flags_and_its_functions_name_keywords():
+    years = [write(f"{year}.tif", parcels(year)[1]) for year in (2020, 2021)]
+    pins = "--pins", write("pins.tif", parcels(1)[0]), "--pins", "2021=pins.tif"
+    words = "label", *years, "--scores", "logits", "-o", "{date}-map.tif", *pins
+    done = subprocess.run([sys.executable, "-m", "seamline", *map(str, words)], capture_output=True, text=True)
+    assert done.returncode == 2 and "--pins does not say" in done.stderr, done.stderr
+    with pytest.raises(seamline.BadInput, match="scores="):
+        seamline.label(years[0])

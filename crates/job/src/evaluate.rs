@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use seamline_io::CodeTable;
+use seamline_io::{CodeTable, Element};
 use seamline_learn::{Counts, LabelWindow, PatchCounter, Scores};
 use seamline_model::{Image, InputError, Label, Pixels, Rect, UNLABELED};
 use seamline_raster::{ImageFile, Legend};
@@ -44,27 +44,11 @@ pub fn evaluate(
     is_trusted: bool,
 ) -> Result<Scores, InputError> {
     let classes = Classes::new(legend.map(|name| Legend::read(name, None)).transpose()?);
-    let (mut counts, mut with_bare_255) = (Counts::default(), None);
-    let mut names = classes.legend.as_ref().map(Legend::class_names).unwrap_or_default();
-    let placing = grid.placing()?;
-    for [map, truth] in pairs {
-        crate::model::refuse_vectors(truth)?;
-        let map = ImageFile::named(map)?.placed(|map| placing.place_codes(map, None))?;
-        map.check_can_be_placed(&placing)?;
-        let truth = ImageFile::named(truth)?.placed(|truth| placing.place_codes(truth, map.raster()))?;
-        [&map, &truth].into_iter().filter_map(ImageFile::raster).try_for_each(|it| it.check_codes(&mut names))?;
-        let truth = truth.laid_on(&map)?;
-        let mut map = ClassMap::open(&map, &classes)?;
-        let mut truth = ClassMap::open(&truth, &classes)?;
-        // A map that has data everywhere declares no nodata value.
-        map.is_wide |= truth.is_wide;
-        // A truth's own name for 255 is often such as "void", so only the map's counts.
-        if names_255(map.file)? {
-            (map.is_wide, truth.is_wide) = (true, true);
-        }
-        count_map(&mut map, &mut truth, threads, &mut counts)?;
-        with_bare_255 = with_bare_255.or(truth.has_bare_255.into_inner().then(|| truth.image.name().to_owned()));
+    let mut tally = count_pairs(pairs, &classes, grid, threads, false)?;
+    if tally.has_doubtful_255 && classes.codes.lock().unwrap().contains(&UNLABELED.into()) {
+        tally = count_pairs(pairs, &classes, grid, threads, true)?;
     }
+    let Tally { counts, with_bare_255, .. } = tally;
     let scores = counts.scores(classes.listed());
     if scores.annotated_pixels == 0 {
         return Err(InputError::Invalid(
@@ -79,6 +63,58 @@ pub fn evaluate(
              meant, give --trust-input, or else write the second class with its code in the map, such as 1"
         ))),
     }
+}
+
+/// What all pairs of a map and its truth add up to.
+#[derive(Default)]
+struct Tally {
+    counts: Counts,
+    /// The first truth whose 255 was taken for unlabeled.
+    with_bare_255: Option<String>,
+    /// Whether the 255 of a map of bytes was taken for holes, though its truth has room for a class of that code.
+    has_doubtful_255: bool,
+}
+
+fn count_pairs(
+    pairs: &[[String; 2]],
+    classes: &Classes,
+    grid: &crate::GridChoice,
+    threads: usize,
+    is_255_annotated: bool,
+) -> Result<Tally, InputError> {
+    let mut tally = Tally::default();
+    let mut names = classes.legend.as_ref().map(Legend::class_names).unwrap_or_default();
+    let placing = grid.placing()?;
+    for [map, truth] in pairs {
+        crate::model::refuse_vectors(truth)?;
+        let map = ImageFile::named(map)?.placed(|map| placing.place_codes(map, None))?;
+        map.check_can_be_placed(&placing)?;
+        let truth = ImageFile::named(truth)?.placed(|truth| placing.place_codes(truth, map.raster()))?;
+        [&map, &truth].into_iter().filter_map(ImageFile::raster).try_for_each(|it| it.check_codes(&mut names))?;
+        let truth = truth.laid_on(&map)?;
+        let mut map = ClassMap::open(&map, classes)?;
+        let mut truth = ClassMap::open(&truth, classes)?;
+        // A map that has data everywhere declares no nodata value.
+        let has_no_other_mark = truth.is_wide && !map.is_wide && holds_bytes(map.file)?;
+        map.is_wide |= truth.is_wide && (is_255_annotated || !has_no_other_mark);
+        // A truth's own name for 255 is often such as "void", so only the map's counts.
+        if names_255(map.file)? {
+            (map.is_wide, truth.is_wide) = (true, true);
+        }
+        count_map(&mut map, &mut truth, threads, &mut tally.counts)?;
+        tally.has_doubtful_255 |= has_no_other_mark && map.has_bare_255.into_inner();
+        if truth.has_bare_255.into_inner() {
+            tally.with_bare_255.get_or_insert_with(|| truth.image.name().to_owned());
+        }
+    }
+    Ok(tally)
+}
+
+fn holds_bytes(file: &ImageFile) -> Result<bool, InputError> {
+    Ok(match file {
+        ImageFile::Array(array) => array.open_as_stored()?.element() == Element::U8,
+        ImageFile::Raster(raster) => raster.header.is_byte,
+    })
 }
 
 /// Whether a file says that 255 is one of its classes.

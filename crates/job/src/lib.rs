@@ -66,8 +66,8 @@ pub use model::{
 };
 pub use model::{DATE, Dates, Focus, Outline, Repeated, SeriesReading, by_date};
 pub use output::{
-    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, InPlace, Inputs, Measure, Painter,
-    Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
+    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, EarlierLogs, InPlace, Inputs,
+    Measure, Painter, Piece, PieceWriter, PlainFile, Positions, Prepared, Sink, Written, claim_plain_file, is_url,
 };
 pub use output::{ClassCount, MeasureRequest, Measured, SquareCounts, class_counts, finish_run, restore};
 pub use overflow::Overflow;

@@ -50,9 +50,9 @@ impl LabelFile {
                 Format::Array(Strips { file, codes, width: shape[1], strip: Rect::default(), rows: Vec::new() })
             }
             Some(ending) if ending == "png" => {
-                // A picture has room for 256 colours, so with wide codes it shows the labels themselves.
-                let codes = if codes.is_wide() { CodeTable::new(&[]) } else { codes };
-                Format::Picture(Picture::create(path, window.height, window.width)?, codes)
+                let mut picture = Picture::create(path, window.height, window.width)?;
+                picture.has_palette = !codes.is_wide();
+                Format::Picture(picture, if codes.is_wide() { CodeTable::new(&[]) } else { codes })
             }
             _ => {
                 let fix = "end it in .tif, .vrt or .zarr for a map, .npy for an array, or .png for a picture";

@@ -19,6 +19,8 @@ pub struct Picture {
     pixels: Vec<Label>,
     /// The value that means no data. It is transparent, which is how GDAL knows it.
     pub hole: Option<Label>,
+    /// Codes above 255 fit no palette. Such a picture holds only colours, so that nobody takes its labels for codes.
+    pub has_palette: bool,
 }
 
 impl Picture {
@@ -27,7 +29,7 @@ impl Picture {
         let step = (height.max(width).div_ceil(SIDE_MAX)..).find(fits).expect("one pixel fits");
         let (height, width) = (height.div_ceil(step), width.div_ceil(step));
         let staged = Staged::create(path, (height * width) as u64)?;
-        Ok(Picture { staged, step, width, pixels: vec![0; height * width], hole: None })
+        Ok(Picture { staged, step, width, pixels: vec![0; height * width], hole: None, has_palette: true })
     }
 
     pub fn step(&self) -> usize {
@@ -48,13 +50,23 @@ impl Picture {
         self.staged.write(|file| {
             let (width, height) = (self.width as u32, (self.pixels.len() / self.width) as u32);
             let mut encoder = png::Encoder::new(BufWriter::new(file), width, height);
-            encoder.set_color(png::ColorType::Indexed);
-            encoder.set_palette((0..=Label::MAX).flat_map(colour).collect::<Vec<u8>>());
-            if let Some(hole) = self.hole.filter(|hole| self.pixels.contains(hole)) {
-                encoder.set_trns((0..=hole).map(|label| if label == hole { 0 } else { u8::MAX }).collect::<Vec<u8>>());
-            }
+            let palette = Vec::from_iter((0..=Label::MAX).map(colour));
+            let hole = self.hole.filter(|hole| self.pixels.contains(hole));
+            let opacity = |label: Label| if Some(label) == hole { 0 } else { u8::MAX };
+            let colours;
+            let content = if self.has_palette {
+                encoder.set_color(png::ColorType::Indexed);
+                encoder.set_palette(palette.as_flattened());
+                hole.into_iter().for_each(|hole| encoder.set_trns(Vec::from_iter((0..=hole).map(opacity))));
+                &self.pixels
+            } else {
+                encoder.set_color(png::ColorType::Rgba);
+                let pixel = |&label: &Label| palette[usize::from(label)].into_iter().chain([opacity(label)]);
+                colours = Vec::from_iter(self.pixels.iter().flat_map(pixel));
+                &colours
+            };
             let mut writer = encoder.write_header()?;
-            writer.write_image_data(&self.pixels)?;
+            writer.write_image_data(content)?;
             Ok(writer.finish()?)
         })?;
         self.staged.finish()

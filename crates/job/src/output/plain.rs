@@ -6,8 +6,21 @@ use seamline_io::{Finished, OutputError};
 use seamline_publish::{AUXILIARY, Contents, Draft, Log, Metadata, Position, Terms};
 use seamline_raster::{check_outside_other_maps, check_plain_occupant, real_name};
 
+use super::dated::DatedLogs;
+
 /// The place of such a file that is no job's OUT.
 pub struct PlainFile(Draft, Position);
+
+/// The logs of the files that a writer may come to write, as they were when it began.
+pub struct EarlierLogs(DatedLogs);
+
+impl EarlierLogs {
+    /// Reads that of one name, or with a `placeholder` those of all names that fit a pattern.
+    pub fn now(name: &Path, placeholder: Option<&str>) -> Result<EarlierLogs, OutputError> {
+        let matching = placeholder.and_then(|placeholder| DatedLogs::matching(name, placeholder));
+        matching.unwrap_or_else(|| Ok(DatedLogs::of_one(name))).map(EarlierLogs)
+    }
+}
 
 impl PlainFile {
     /// Reads its log. From now on it replaces no file of a writer that begins later.
@@ -16,10 +29,10 @@ impl PlainFile {
         Ok(PlainFile(Draft::new(log.clone(), Terms::default()), log.position()))
     }
 
-    /// The same for a writer that began at an earlier `time`, in milliseconds since 1970, when it had no such name yet.
-    pub fn begun_at(path: &Path, time: u64) -> Result<PlainFile, OutputError> {
+    /// The same for a writer that has had slow work to do since it began.
+    pub fn begun_with(path: &Path, logs: &mut EarlierLogs) -> Result<PlainFile, OutputError> {
         let PlainFile(draft, _) = PlainFile::begin(path)?;
-        let seen = draft.log.position_at(time)?;
+        let seen = logs.0.take(path)?.position();
         draft.check_in_time(seen).map(|()| PlainFile(draft, seen))
     }
 

@@ -78,7 +78,6 @@ def read_across_one_update(folder, bucket, edited_columns):
         assert (seen == old).all() or (seen == new).all(), "the reader has got half of each version, and no error"
 
 
-@pytest.mark.known_bug("PB14", fails_with="(seen == old).all() or (seen == new).all()")
 def test_a_reader_in_a_store_gets_no_mixture_from_one_update(tmp_path, bucket):
     read_across_one_update(tmp_path, bucket, [(0, 512)])
 

@@ -139,20 +139,15 @@ def test_a_node_of_another_version_is_refused(disk, tmp_path):
     assert "no proof, or a damaged one" in disk.run(*survey.command, "--update", *survey.edit(STARTS[-1])).stderr
 
 
-def test_an_update_of_one_chunk_in_a_store_leaves_the_others_and_every_version_can_be_restored(store, tmp_path):
-    def written_chunks(*options):
-        written = []
-        store.bucket.meddle = lambda it: written.append(it.key) if it.command == "PUT" else None
-        assert survey.run("--update", *options)["score"] == pytest.approx(survey.score(), abs=0.1)
-        return {key for key in written if re.fullmatch(r"map.zarr/labels/0[./]\d+", key)}
-
+def test_each_chunk_in_a_store_is_written_once_and_every_version_can_be_restored(store, tmp_path):
     survey = Survey(tmp_path, store, "map.zarr")
     survey.run()
-    assert len(written_chunks(*survey.edit(STARTS[6]), *survey.edit(STARTS[9]))) > 2
-    second = survey.labels()
-    assert written_chunks(*survey.edit(STARTS[7])) == {f"map.zarr/labels/0/{STARTS[7] // PIECE}"}
-    # This chunk has stayed.
-    store.write("map.zarr/labels/0/0", store.files()["map.zarr/labels/0/1"])
+    sizes = {name: len(content) for name, content in store.files().items()}
+    assert sum(sizes.values()) < 1.5 * sum(size for name, size in sizes.items() if name.startswith("map.zarr/labels/"))
+    for starts in (STARTS[6], STARTS[9]), (STARTS[7],):
+        second, named = survey.labels(), [word for start in starts for word in survey.edit(start)]
+        assert survey.run("--update", *named)["score"] == pytest.approx(survey.score(), abs=0.1)
+    store.write("map.zarr/labels/0.0", store.files()["map.zarr/labels/0.1"])
     edited = survey.labels()
     for version, expected in (2, second), (3, edited):
         jobs.output_of(store.restore("map.zarr", version))

@@ -1,4 +1,4 @@
-"""A `.zarr` in the store that is so long that an update overwrites one chunk where it lies.
+"""A `.zarr` in the store that is so long that its chunks are placed, and that is updated while it is read.
 
 Its data are a few plots, each of one certain class. So the right map is known without the program.
 """

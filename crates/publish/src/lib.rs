@@ -30,7 +30,7 @@
 //! | `placing` | Writing the chunks of a large Zarr straight to OUT |
 //! | `parent` | Reading the current version, and what the next one shares with it |
 //! | `sharing` | Letting versions share pieces, without an edit of one reaching another |
-//! | `patching` | The same for a Zarr in a store, of which an update changes one chunk |
+//! | `patching` | Reading what release 0.6.0 has left where it changed one chunk of a Zarr in place |
 //! | `authorship` | For whom the files that a job wants to read were published |
 //! | `versions` | Listing the versions, and bringing one back |
 //!
@@ -69,7 +69,6 @@ pub use files::{AUXILIARY, Metadata};
 pub use group::Group;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
-pub use patching::Pack;
 pub use placing::Receipts;
 pub use seamline_store::hedge_requests;
 pub use state::{Area, Author, Folder, Position, Version};

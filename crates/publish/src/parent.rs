@@ -12,6 +12,7 @@ use seamline_store::Place;
 use crate::draft::{Contents, Draft, Part};
 use crate::files::{self, AUXILIARY, Files};
 use crate::log::Log;
+use crate::patching::PACK_PREFIX;
 use crate::state::{Area, Version};
 use crate::storage::{Detail, both, each};
 
@@ -136,15 +137,10 @@ impl Parent {
         Ok(*known.get_or_init(|| folders.iter().zip(&listings).all(|(folder, found)| folder.is_intact(found))))
     }
 
-    /// The paths of the files in OUT, if that is a folder, and whether a [patch](crate::patching) could leave them there.
-    pub fn inner_files(&self) -> Result<(Vec<String>, bool), OutputError> {
-        let Log { storage, tail, .. } = &self.log;
-        let found = storage.map(self.log.place(), Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
-        let paths = files::essential(&found).filter_map(|(suffix, _)| Some(suffix.strip_prefix('/')?.to_owned()));
-        Ok((
-            paths.collect(),
-            storage.placing().is_some() && tail.placers.is_empty() && files::are_as_written(&found, &self.version),
-        ))
+    /// The paths of the files in OUT, if that is a folder.
+    pub fn inner_files(&self) -> Result<Vec<String>, OutputError> {
+        let found = self.log.storage.map(self.log.place(), Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
+        Ok(files::essential(&found).filter_map(|(suffix, _)| Some(suffix.strip_prefix('/')?.to_owned())).collect())
     }
 
     /// The names of its parts in an area.
@@ -175,15 +171,17 @@ impl Parent {
         let own = std::collections::HashSet::<_>::from_iter(contents.parts.clone());
         let mut kept = vec![(Vec::new(), 0); self.version.folders.len()];
         for (name, &(folder, size)) in &self.parts[Area::Extras as usize] {
-            if !own.contains(&Part::InPlace(Area::Extras, name.clone())) {
+            if !own.contains(&Part::InPlace(Area::Extras, name.clone())) && !name.starts_with(PACK_PREFIX) {
                 kept[folder].0.push(name);
                 kept[folder].1 += size;
             }
         }
+        // Release 0.6.0 would take the packs in a shared folder for copies of the successor's chunks.
+        let has_packs = self.names(Area::Extras).any(|name| name.starts_with(PACK_PREFIX));
         let mut copied = Vec::new();
         for (folder, (names, bytes)) in self.version.folders.iter().zip(kept) {
             let is_mostly_outdated = 4 * bytes < 3 * folder.bytes && bytes < folder.bytes.div_ceil(2).max(1 << 20);
-            if is_mostly_outdated && names.len() <= FEW_EXTRAS.max(folder.parts / 2) {
+            if has_packs || (is_mostly_outdated && names.len() <= FEW_EXTRAS.max(folder.parts / 2)) {
                 let place = self.log.place_of(folder);
                 copied.extend(
                     names.into_iter().map(|name| (Part::InPlace(Area::Extras, name.clone()), place.join(name))),

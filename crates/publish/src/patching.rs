@@ -1,13 +1,11 @@
-//! Lets an update of a large Zarr in a store replace one chunk where it lies, and leave the others. That version is a *patch*.
+//! What is left of *patches*, by which release 0.6.0 replaced one chunk of a huge Zarr in a store where it lay.
 //!
-//! A store changes one object at a time, so a reader gets the pixels of one version only if a single chunk differs. Any
-//! other update takes the [other names](crate::zarr), as a new map does.
+//! None is made any more: see `journal/each-pixel-once.md`. But one may wait for its install, and the version that it has
+//! replaced may be restored.
 //!
-//! 1. The chunks that stay may be edited later. So a version can be patched only if it has *originals*: a second copy of
-//!    each chunk among its extras, in one *pack* for each piece of the map.
-//! 2. A patch is committed only while OUT is its parent as that was written. Its plan lists the chunks that stay.
-//! 3. Its install keeps only what it replaces. Readers would take the missing chunks for nodata, so the JSON is kept
-//!    under other names. A restore adds the originals.
+//! 1. A version that could be patched has a second copy of each chunk among its extras, in one *pack* for each piece.
+//! 2. A patch's plan lists the chunks that stay.
+//! 3. Its install keeps only what it replaces, and the JSON under other names. A restore adds the chunks of the packs.
 
 use std::collections::BTreeMap;
 
@@ -20,26 +18,10 @@ use crate::zarr;
 pub(crate) const PACK_PREFIX: &str = "chunks-";
 const KEPT_ENDING: &str = ".patched";
 
-/// The originals of some chunks, by the paths that a draft gives them.
-#[derive(Default)]
-pub struct Pack(pub BTreeMap<String, Bytes>);
-
-impl Pack {
-    /// The name among the extras of the one for a piece with this name.
-    pub fn name(piece: &str) -> String {
-        format!("{PACK_PREFIX}{piece}")
-    }
-
-    /// The content of its file.
-    pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&self.0).expect("it is plain data").into()
-    }
-
-    /// The paths become those of files, and must lead nowhere else.
-    pub(crate) fn decode(content: &[u8]) -> Option<Pack> {
-        let is_chunk = |path: &String| files::is_inside(path) && zarr::array_of(&format!("/{path}")).is_some();
-        postcard::from_bytes(content).ok().map(Pack).filter(|pack| pack.0.keys().all(is_chunk))
-    }
+/// The chunks in a pack, by the paths that a draft gives them. Those become paths of files, and must lead nowhere else.
+pub(crate) fn unpack(content: &[u8]) -> Option<BTreeMap<String, Bytes>> {
+    let is_chunk = |path: &String| files::is_inside(path) && zarr::array_of(&format!("/{path}")).is_some();
+    postcard::from_bytes(content).ok().filter(|chunks: &BTreeMap<_, _>| chunks.keys().all(is_chunk))
 }
 
 /// The suffix under which a patch keeps a file that it replaces.

@@ -4,7 +4,7 @@
 //!
 //! 1. A record of the log allows it, and only to a claim that no open one precedes. So whoever else commits has overtaken
 //!    that writer, and may treat its chunks as litter.
-//! 2. A chunk is placed only where nothing is. Otherwise it is staged like any other part.
+//! 2. A chunk is placed only where nothing is. Otherwise it is staged like any other part, unless another try has placed it.
 //! 3. It counts only with its claim's signature, or with the tag that its writer was given.
 //!
 //! Those of a writer who never commits may land at any time. So the next version leaves out no chunk.

@@ -111,8 +111,6 @@ pub(crate) struct Staging<'a> {
     pub placed: Placed,
     /// Whether any other writer has been allowed to place chunks since the last commit.
     pub has_late_placers: bool,
-    /// As in [`Contents`](crate::Contents).
-    pub is_patch: bool,
 }
 
 /// Why a storage cannot take a version safely.
@@ -243,11 +241,11 @@ pub(crate) trait Placing {
     /// Writes a signed chunk to OUT, unless its name is taken.
     fn place(&self, names: &FreeNames, suffix: &str, content: Bytes) -> io::Result<Option<Tagged>>;
 
+    /// Whether that name has a chunk of this claim.
+    fn has_placed(&self, claim: Position, names: &FreeNames, suffix: &str) -> io::Result<bool>;
+
     /// Sorts out the files at OUT, for a writer with this claim and these receipts.
     fn placed(&self, found: &Files, state: &State, writer: Option<(u64, &Files)>) -> io::Result<Placed>;
-
-    /// These files of OUT, but for the chunks that installers of earlier claims have left late where no reader looks.
-    fn without_strays(&self, found: Files, claim: Position) -> io::Result<Files>;
 
     /// Removes the chunks that have been placed under a claim.
     fn unplace(&self, claim: Position, leftover: Leftover) -> io::Result<()>;

@@ -12,7 +12,7 @@ use crate::files::{self, AUXILIARY, Files};
 use crate::group::Group;
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
-use crate::patching::{self, PACK_PREFIX, Pack};
+use crate::patching::{self, PACK_PREFIX};
 use crate::removal::Origin;
 use crate::sharing::Salvage;
 use crate::state::{Area, Author, DraftId, KeptId, Version};
@@ -149,13 +149,13 @@ impl Log {
             let found = log.storage.map(&kept.place, Detail::Sizes).map_err(|cause| log.failed(cause))?;
             let salvage = log.salvage(&version).map_err(|cause| log.failed(cause))?;
             log.check_whole(&kept.place, &found, &salvage.spoilt)?;
-            sources.push((&kept.place, found, salvage, version));
+            sources.push((log, &kept.place, found, salvage, version));
         }
         Group::claim(drafts.iter_mut().map(|draft| (draft.log.position(), draft)))?;
         let group = Group::new(drafts.iter().cloned());
         let publish = || {
-            let copy = |(draft, (map, found, salvage, version)): (&Draft, (_, _, _, Version))| {
-                draft.log.copy_version(map, found, salvage, &version, draft)
+            let copy = |(draft, (log, map, found, salvage, version)): (&Draft, (&Log, _, _, _, Version))| {
+                log.copy_version(map, found, salvage, &version, draft)
             };
             let contents = drafts.iter().zip(sources).map(copy).collect::<Result<Vec<_>, _>>()?;
             group.commit(&Vec::from_iter(&contents), &|_, _| Ok(()))
@@ -182,7 +182,8 @@ impl Log {
         Ok(version)
     }
 
-    /// Fills a draft with a version that is kept at `map`, where these files have been `found`.
+    /// Fills a draft with a version that is kept at `map`, where these files have been `found`. It is to replace only the
+    /// version that this reading of the log knows, since a later one may let those files expire.
     fn copy_version(
         &self,
         map: &Place,
@@ -329,7 +330,7 @@ impl Log {
         let restore = |name: &str| {
             let content = whole.read_extras(&[name], u64::MAX)?.remove(0);
             let mut parts = Vec::new();
-            for (path, chunk) in content.and_then(|content| Pack::decode(&content)).ok_or_else(lost)?.0 {
+            for (path, chunk) in content.and_then(|content| patching::unpack(&content)).ok_or_else(lost)? {
                 let path = zarr::name_at_out(&format!("/{path}"), &renamed).split_off(1);
                 let part = Part::Inner(path.clone());
                 if !contents.parts.contains(&part) {

@@ -214,21 +214,6 @@ pub(crate) fn take_free_names(old: &Metadata, new: &mut Metadata) -> Vec<String>
     Vec::from_iter(old.keys().filter(is_taken)).into_iter().map(|array| switch_names(new, array)).collect()
 }
 
-/// The opposite, for a [patch](crate::patching).
-pub(crate) fn take_same_names(old: &Metadata, new: &mut Metadata) -> Vec<String> {
-    let differs = |array: &&String| is_map(new, array) && has_slash(old, array) != has_slash(new, array);
-    Vec::from_iter(old.keys().filter(differs)).into_iter().map(|array| switch_names(new, array)).collect()
-}
-
-/// The old consolidated metadata with the attributes [withheld], since a patch's pixels do not change together with that.
-pub(crate) fn index_while_withheld(old: &Metadata, withheld: &Metadata) -> Metadata {
-    let amend =
-        |index: Bytes, suffix: &String| with_entry(&index, &suffix[1..], json(withheld, suffix)?).map(Bytes::from);
-    let index = old.get(CONSOLIDATED).filter(|_| !withheld.is_empty());
-    let interim = |index: &Bytes| withheld.keys().try_fold(index.clone(), amend).unwrap_or(NOTICE.into());
-    Metadata::from_iter(index.map(|index| (CONSOLIDATED.into(), interim(index))))
-}
-
 /// For each array, the chunks that a new version leaves out but must have all the same, and a blank chunk.
 ///
 /// A late write of an earlier version could land on a free name, where readers would find it. So no name that any has

@@ -39,6 +39,11 @@ impl CodeTable {
         self.is_wide
     }
 
+    /// Whether each label is its own code.
+    pub fn is_identity(&self) -> bool {
+        self.codes.iter().copied().eq(0..=Label::MAX.into())
+    }
+
     /// The code of a class, or that for no data.
     pub fn code(&self, label: Label) -> u16 {
         self.codes[usize::from(label)]
@@ -46,7 +51,7 @@ impl CodeTable {
 
     /// The inverse of [`CodeTable::encode`], for a map of so many classes. Any other code stands for no data.
     pub fn decode(&self, stored: Vec<u8>, classes: usize) -> Vec<Label> {
-        if self.codes.iter().copied().eq(0..=Label::MAX.into()) {
+        if self.is_identity() {
             return stored;
         }
         let mut labels = vec![UNLABELED; 1 << if self.is_wide { 16 } else { 8 }];
@@ -61,7 +66,7 @@ impl CodeTable {
     pub fn encode(&self, labels: &[Label]) -> Vec<u8> {
         if self.is_wide {
             labels.iter().flat_map(|&label| self.code(label).to_le_bytes()).collect()
-        } else if self.codes.iter().copied().eq(0..=Label::MAX.into()) {
+        } else if self.is_identity() {
             labels.to_vec()
         } else {
             labels.iter().map(|&label| self.code(label) as u8).collect()

@@ -207,10 +207,13 @@ impl Index {
             files.extend(nodes);
         }
         let body = self.encode(report);
-        files.push((INDEX.into(), [&[FORMAT], &blake3::hash(&body).as_bytes()[..], &body].concat().into()));
+        let (part, head) =
+            (Part::InPlace(Area::Extras, INDEX.into()), [&[FORMAT], &blake3::hash(&body).as_bytes()[..]].concat());
+        version.note_head(&part, &head);
+        files.push((INDEX.into(), [&head[..], &body].concat().into()));
         contents.parts.extend(put(version, &files)?);
         // An earlier writer under this claim may have stored one, with what it has seen of the input.
-        let head = version.heads(&[Part::InPlace(Area::Extras, INDEX.into())], 1 + blake3::OUT_LEN as u64)?.remove(0);
+        let head = version.heads(&[part], head.len() as u64)?.remove(0);
         let hash = head.last_chunk().ok_or_else(|| version.log.unusable("its proof is damaged"))?;
         contents.about[SEAL] = seal(hash).into();
         Ok(())

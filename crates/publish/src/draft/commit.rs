@@ -12,7 +12,7 @@ use crate::files::{self, Files};
 use crate::layout::SHARED;
 use crate::log::{Event, Log, Standing};
 use crate::state::{Area, Folder, Reference, State, Version};
-use crate::storage::{Detail, Placed, Plan, Staging, Step, both};
+use crate::storage::{Detail, Plan, Staging, Step, both};
 use crate::upkeep::Installer;
 
 /// The record of a commit, for the number after the last that was read.
@@ -65,10 +65,8 @@ impl Draft {
             let answers = self.log.answers_with(&state, &contents.about).map_err(|cause| self.log.failed(cause))?;
             let awaits_companions = !companions.is_empty();
             let is_a_users_new_name = self.terms.writer.rights != Rights::Any && !files::has_map(&plan.replaced);
-            // A patch takes none of the names that a late writer may place chunks under, so the next version must know of those.
-            let next = State { placers: if contents.is_patch { state.placers } else { next.placers }, answers, ..next };
-            let state =
-                State { awaits_companions, needs_a_free_name: awaits_companions && is_a_users_new_name, ..next };
+            let needs_a_free_name = awaits_companions && is_a_users_new_name;
+            let state = State { answers, awaits_companions, needs_a_free_name, ..next };
             return Ok(Some(Proposal { state, plan: Plan { companions, ..plan }.into() }));
         }
     }
@@ -120,18 +118,7 @@ impl Draft {
         let look = || both(storage.width(), || self.look_at_out(state), fence);
         let (stored, ((found, placed), ())) =
             both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
-        let mut shown = placed.hidden_from(found.clone());
-        self.check_replaceable(state, &shown, &contents.metadata, objection)?;
-        let is_the_parent = |shown: &Files| state.current.as_ref().is_some_and(|it| files::are_as_written(shown, it));
-        if let Some(store) = storage.placing().filter(|_| contents.is_patch && !is_the_parent(&shown)) {
-            shown = store.without_strays(shown, self.id().claim).map_err(failed)?;
-        }
-        if contents.is_patch && !is_the_parent(&shown) {
-            let why = "its files have changed while the update was written; run that again";
-            return Err(failed(io::Error::new(io::ErrorKind::Interrupted, why)));
-        }
-        // What has been placed stays where no reader looks.
-        let (found, placed) = if contents.is_patch { (shown, Placed::default()) } else { (found, placed) };
+        self.check_replaceable(state, &placed.hidden_from(found.clone()), &contents.metadata, objection)?;
 
         let mut moved = Step { source: SHARED.into(), ..Step::default() };
         let mut sidecars = Step { source: self.source.clone(), ..Step::default() };
@@ -160,7 +147,6 @@ impl Draft {
             original: original.map(|it| &it.place),
             is_first: state.current.is_none(),
             placed,
-            is_patch: contents.is_patch,
             has_late_placers: state.placers.len() > usize::from(state.is_placer(self.id())),
         };
         let (mut plan, stamps) = storage.plan(staging).map_err(failed)?;

@@ -110,9 +110,6 @@ pub struct Contents {
     pub shared: Vec<Folder>,
     /// The number of the version that it was made from. It then replaces no other.
     pub parent: Option<u64>,
-    /// Whether the parent's chunks stay, but for the one among its parts. See [`Parent::inner_files`](crate::Parent::inner_files).
-    #[serde(default)]
-    pub is_patch: bool,
     /// The kept version of which it is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original: Option<Original>,
@@ -476,7 +473,11 @@ impl Draft {
         let content = storage.sign(self.id(), content);
         if let Some((store, names)) = storage.placing().zip(self.claim.free_names.as_ref()) {
             let note = |file| self.receipts.lock().unwrap().chunks.insert(suffix.clone(), file);
-            if self.write(|| Ok(store.place(names, &suffix, content.clone())?.map(note)))?.is_some() {
+            let is_placed = || {
+                let has_been_written = store.place(names, &suffix, content.clone())?.map(note).is_some();
+                Ok(has_been_written || store.has_placed(self.id().claim, names, &suffix)?)
+            };
+            if self.write(is_placed)? {
                 return Ok(());
             }
         }

@@ -54,6 +54,10 @@ impl Placing for Objects {
         Ok(tag.map(|tag| Tagged { size: content.len() as u64, tag }))
     }
 
+    fn has_placed(&self, claim: Position, names: &FreeNames, suffix: &str) -> io::Result<bool> {
+        Ok(self.signer(claim.log, &zarr::name_at_out(suffix, &names.renamed))? == Some(claim.number))
+    }
+
     fn placed(&self, found: &Files, state: &State, writer: Option<(u64, &Files)>) -> io::Result<Placed> {
         let (unread, arrays) = self.unread(found, found.keys().map(String::as_str).collect())?;
         let signer = |&&suffix: &&&str| match writer {
@@ -74,15 +78,6 @@ impl Placing for Objects {
             }
         }
         Ok(placed)
-    }
-
-    fn without_strays(&self, mut found: Files, claim: Position) -> io::Result<Files> {
-        let (unread, _) = self.unread(&found, files::essential(&found).map(|(suffix, _)| &**suffix).collect())?;
-        let if_earlier = |&suffix: &&str| {
-            Ok(self.signer(claim.log, suffix)?.filter(|&it| it < claim.number).map(|_| suffix.to_owned()))
-        };
-        each(self.width(), unread, if_earlier)?.into_iter().flatten().for_each(|stray| drop(found.remove(&stray)));
-        Ok(found)
     }
 
     fn unplace(&self, claim: Position, leftover: Leftover) -> io::Result<()> {

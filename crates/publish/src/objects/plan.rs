@@ -18,7 +18,7 @@ const PUT_BYTES_MAX: u64 = 1 << 30;
 impl Objects {
     pub(super) fn make_plan(
         &self,
-        Staging { draft, mut parts, metadata, found, is_first, placed, has_late_placers, is_patch, .. }: Staging,
+        Staging { draft, mut parts, metadata, found, is_first, placed, has_late_placers, .. }: Staging,
     ) -> io::Result<Plan> {
         if self.conditions()?.need_puts() && parts.parts.values().any(|&size| size > PUT_BYTES_MAX) {
             return Err(io::Error::other("this store cannot take a file of over 1 GiB safely; write a .vrt"));
@@ -29,27 +29,12 @@ impl Objects {
             metadata.entry(AUXILIARY.into()).or_insert(BLANK.into());
         }
         let is_alike = zarr::is_alike(&old, &metadata);
-        let gaps = || zarr::gaps_to_fill(&parts.parts, &metadata, (found, &old), [is_first, has_late_placers]);
-        for (gaps, blank) in if is_patch { Vec::new() } else { gaps() } {
+        for (gaps, blank) in zarr::gaps_to_fill(&parts.parts, &metadata, (found, &old), [is_first, has_late_placers]) {
             let (staged, blank) = (self.layout.staged(draft, &parts.source), self.sign(draft, blank));
             each(self.width(), &gaps, |suffix| self.bucket.put(&suffixed(&staged, suffix), blank.clone(), None))?;
             parts.parts.extend(gaps.into_iter().map(|suffix| (suffix, blank.len() as u64)));
         }
-        parts.renamed = if is_patch { zarr::take_same_names } else { zarr::take_free_names }(&old, &mut metadata);
-        let written = parts.parts.keys().map(|part| zarr::name_at_out(part, &parts.renamed));
-        let touched: Files;
-        let (found, staying) = match is_patch {
-            true => {
-                let written = Vec::from_iter(written);
-                assert!(is_alike && written.len() == 1, "a patch changes one chunk of a map");
-                let is_touched = |(suffix, _): &(String, _)| *suffix == written[0] || zarr::array_of(suffix).is_none();
-                let mut staying: Files;
-                (touched, staying) = found.clone().into_iter().partition(is_touched);
-                staying.retain(|_, file| file.size > 0);
-                (&touched, Some(staying))
-            }
-            false => (found, None),
-        };
+        parts.renamed = zarr::take_free_names(&old, &mut metadata);
         let (mut replaced, mut in_use, mut strays) = (found.clone(), Files::new(), placed.litter);
         for (part, suffix) in placed.own {
             if zarr::name_at_out(&part, &parts.renamed) != suffix {
@@ -80,11 +65,6 @@ impl Objects {
 
         let [early, withheld, notices] = [zarr::early_notice, zarr::withheld, zarr::notices]
             .map(|interim| if is_alike { interim(&old, &metadata) } else { Metadata::new() });
-        let early = match is_patch {
-            true if notices.is_empty() => zarr::index_while_withheld(&old, &withheld),
-            true => Metadata::new(),
-            false => early,
-        };
         // An installer knows a step by its bytes.
         let interim =
             Metadata::from_iter(notices.into_iter().filter(|it| !early.contains_key(&it.0)).chain(withheld.clone()));
@@ -104,10 +84,6 @@ impl Objects {
             Step { source: source.clone(), parts: own.map(|it| (it.1.clone(), it.2)).collect(), ..Step::default() }
         };
         let mut steps = vec![step(&early, &|_| true), parts, step(&interim, &|_| true)];
-        if is_patch {
-            // Its chunk is what changes the pixels.
-            steps.swap(1, 2);
-        }
         steps.extend(zarr::RANKS.map(|rank| Step {
             follows_removals: true,
             ..step(&last, &|suffix| zarr::rank(suffix) == rank && !withheld.contains_key(suffix))
@@ -120,6 +96,6 @@ impl Objects {
             Ok(self.signer(draft.claim.log, suffix)?.filter(|&it| it < draft.claim.number).map(|_| suffix.clone()))
         };
         strays.extend(each(self.width(), unread, if_earlier)?.into_iter().flatten());
-        Ok(Plan { replaced, strays, remove_first, steps, placed: in_use, staying, ..Plan::default() })
+        Ok(Plan { replaced, strays, remove_first, steps, placed: in_use, ..Plan::default() })
     }
 }

@@ -308,10 +308,8 @@ fn with_shared_pieces_out_is_always_a_whole_version_and_nothing_is_lost() {
 }
 
 #[test]
-fn with_patches_out_is_always_a_whole_version_and_nothing_is_lost() {
+fn with_updates_of_a_zarr_out_is_always_a_whole_version_and_nothing_is_lost() {
     run_many(200, true, Some("map.zarr"));
-    // A late installer's chunk comes between the writer's look and its commit.
-    run(594, true, Some("map.zarr"));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::disk::FileSystem;
 use crate::layout::suffixed;
 use crate::log::Systems;
 use crate::storage::Detail;
-use crate::{AUXILIARY, Area, Contents, Draft, Log, Metadata, Pack, Parent, Part, Published, Terms};
+use crate::{AUXILIARY, Area, Contents, Draft, Log, Metadata, Parent, Part, Published, Terms};
 
 pub const NAMES: [&str; 3] = ["map.tif", "map.vrt", "map.zarr"];
 const PIECES: usize = 2;
@@ -255,7 +255,7 @@ pub fn update(draft: &Draft, piece: usize) -> Result<bool, OutputError> {
     if draft.log.layout.is_zarr() {
         let answer = parent.version.about.as_u64().unwrap();
         let texts = vec![answer.to_string(); SEA + 1 - answer as usize % 2];
-        return patch(draft, &parent, (&texts, piece % PIECES), answer).map(|()| true);
+        return revise(draft, &parent, &texts, answer).map(|()| true);
     }
     let (name, text) = ((piece % PIECES).to_string(), parent.version.about.to_string());
     let mut contents = Contents { about: parent.version.about.clone(), ..Contents::default() };
@@ -282,27 +282,15 @@ pub fn update(draft: &Draft, piece: usize) -> Result<bool, OutputError> {
     draft.commit(&contents, &|_| Ok(())).map(|_| true)
 }
 
-/// Gives a Zarr's chunks these texts, of which only one is new. It writes only that one if the others can stay.
-pub fn patch(
-    draft: &Draft,
-    parent: &Parent,
-    (texts, changed): (&[String], usize),
-    answer: u64,
-) -> Result<(), OutputError> {
-    let chunk = |(column, text): (usize, &String)| {
-        (format!("labels/0.{column}"), [GZIP_HEADER, text.as_bytes()].concat().into())
-    };
-    let (pack, name) = (Pack(texts.iter().enumerate().map(chunk).collect()), Pack::name("all"));
-    let is_patch = parent.inner_files()?.1 && parent.find(Area::Extras, &name).is_some();
-    let mut contents =
-        Contents { about: answer.into(), metadata: zarr_metadata(answer), is_patch, ..Contents::default() };
-    for (_, (path, content)) in pack.0.iter().enumerate().filter(|&(column, _)| !is_patch || column == changed) {
-        draft.put_chunk(path.clone(), content.clone())?;
-        contents.parts.push(Part::Inner(path.clone()));
+/// Gives the successor of a Zarr chunks with these texts.
+pub fn revise(draft: &Draft, parent: &Parent, texts: &[String], answer: u64) -> Result<(), OutputError> {
+    let draft = &placing(draft)?;
+    let mut contents = Contents { about: answer.into(), metadata: zarr_metadata(answer), ..Contents::default() };
+    for (column, text) in texts.iter().enumerate() {
+        let path = format!("labels/0.{column}");
+        draft.put_chunk(path.clone(), [GZIP_HEADER, text.as_bytes()].concat().into())?;
+        contents.parts.push(Part::Inner(path));
     }
-    let (part, content) = (Part::InPlace(Area::Extras, name), pack.encode());
-    draft.put(&part, &mut &*content, content.len() as u64)?;
-    contents.parts.push(part);
     parent.bequeath(draft, &mut contents)?;
     draft.commit(&contents, &|_| Ok(())).map(drop)
 }

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use super::bucket::{Habits, Server};
 use super::histories::{ANSWERS, seeds};
 use super::maps::{self, Calls, Site};
+use crate::patching::PACK_PREFIX;
 use crate::{Area, Kept};
 
 /// The texts of the pieces at OUT.
@@ -61,24 +62,38 @@ fn no_edit_of_a_shared_piece_reaches_another_version_or_is_lost() {
     assert!(seeds(200).map(run).sum::<usize>() > 0);
 }
 
-/// Gives the number of restores of versions that a patch has replaced.
-fn run_with_patches(seed: u64) -> usize {
+/// A store in which release 0.6.0 has committed a patch, and has been killed before its install.
+fn with_a_patch(random: Rng) -> Site {
+    let server = Server::new(Habits::default(), random);
+    let objects: BTreeMap<String, String> = serde_json::from_str(include_str!("patch-of-0.6.0.json")).unwrap();
+    for (key, latin_1) in objects {
+        server.lock().unwrap().store(key, latin_1.chars().map(|letter| letter as u8).collect());
+    }
+    Site::in_store("map.zarr", server)
+}
+
+/// Gives the number of restores of the version that the patch has replaced.
+fn run_after_a_patch(seed: u64) -> usize {
     let mut random = Rng::with_seed(seed);
-    let site = Site::in_store("map.zarr", Server::new(Habits::default(), random.fork()));
-    let (mut last_shown, mut edits, mut restored) = (BTreeMap::<u64, Vec<String>>::new(), Vec::new(), 0);
-    site.publish(0);
+    let site = with_a_patch(random.fork());
+    let (mut last_shown, mut edits, mut restored) = (BTreeMap::from([(2, shown(&site))]), Vec::new(), 0);
+    site.log().finish_install().unwrap();
+    assert_eq!([&last_shown[&2], &shown(&site)], [&["a", "b", "c"], &["a", "patched", "c"]]);
     for step in 0..24 {
         let (log, mut texts) = (site.log(), shown(&site));
         last_shown.insert(log.current().unwrap().number, texts.clone());
         let (chunk, parent) = (random.usize(..texts.len()), log.parent().unwrap().unwrap());
         match random.u8(..10) {
             0 => drop(site.publish(2 * random.u64(..2))),
-            1..7 if parent.is_as_written().unwrap() => {
+            1..5 if parent.is_as_written().unwrap() => {
                 texts[chunk] = format!("step {step}");
-                maps::patch(&site.claim(), &parent, (&texts, chunk), 2 * random.u64(..2)).unwrap();
+                maps::revise(&site.claim(), &parent, &texts, 2 * random.u64(..2)).unwrap();
                 assert_eq!(shown(&site), texts);
+                let successor = site.log().parent().unwrap().unwrap();
+                let others = parent.names(Area::Extras).filter(|name| !name.starts_with(PACK_PREFIX));
+                assert!(successor.names(Area::Extras).eq(others), "history {seed}, step {step}");
             }
-            7 => {
+            5..7 => {
                 edits.retain(|earlier| *earlier != texts[chunk]);
                 edits.push(format!("by hand {step}"));
                 assert!(site.write(&site.views()[0][chunk], edits.last().unwrap(), true));
@@ -86,6 +101,7 @@ fn run_with_patches(seed: u64) -> usize {
             _ => {
                 let mut kept = log.versions().unwrap();
                 kept.retain(|it| matches!(it.kept, Kept::Previous | Kept::SetAside));
+                kept.retain(|it| last_shown.contains_key(&it.version.as_ref().unwrap().number));
                 let Some(kept) = random.choice(&kept) else { continue };
                 restored += usize::from(site.read(&kept.place.join(".zgroup")).is_none());
                 log.restore(kept).unwrap();
@@ -103,6 +119,6 @@ fn run_with_patches(seed: u64) -> usize {
 }
 
 #[test]
-fn no_edit_of_a_chunk_that_has_stayed_reaches_another_version_or_is_lost() {
-    assert!(seeds(100).map(run_with_patches).sum::<usize>() > 0);
+fn a_patch_of_an_earlier_release_is_installed_and_no_edit_reaches_another_version_or_is_lost() {
+    assert!(seeds(100).map(run_after_a_patch).sum::<usize>() > 0);
 }

@@ -1,5 +1,7 @@
 //! What a result holds, and how it is cut up.
 
+use std::borrow::Cow;
+
 use seamline_model::Rect;
 
 use crate::{Georef, Legend, rects};
@@ -96,6 +98,12 @@ impl Product {
         matches!(self.content, Content::Labels(_)) && self.legend.code_table().is_wide()
     }
 
+    /// The bytes that a file holds for some labels.
+    pub(super) fn codes_of<'a>(&self, labels: &'a [u8]) -> Cow<'a, [u8]> {
+        let codes = self.legend.code_table();
+        if codes.is_identity() { labels.into() } else { codes.encode(labels).into() }
+    }
+
     /// As GDAL writes it.
     pub(super) fn nodata(&self) -> Option<&'static str> {
         match self.content {
@@ -126,11 +134,6 @@ impl Product {
     /// How many [pieces](Product::pieces) it has room for.
     pub fn piece_count(&self) -> usize {
         self.height.div_ceil(self.piece_side()) * self.width.div_ceil(self.piece_side())
-    }
-
-    /// Whether its pieces are as large as any are.
-    pub(super) fn is_huge(&self) -> bool {
-        self.piece_side() == *PIECE_SIDES.end()
     }
 
     fn side_for(&self, cuts: usize) -> usize {

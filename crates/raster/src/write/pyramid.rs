@@ -9,7 +9,7 @@ use seamline_model::Rect;
 use tiff_core::Predictor;
 
 use super::assembler::BlockAssembler;
-use super::{Block, BlockKind, Content, Product, blank};
+use super::{Block, BlockKind, Content, Product, blank, deflate};
 use crate::Format;
 
 /// Some levels of some part of an image.
@@ -87,9 +87,10 @@ pub(super) fn predictor(content: Content) -> Predictor {
 /// Deflate, which everything reads.
 pub(super) fn compress(product: &Product, values: &[u8]) -> Vec<u8> {
     let (stored, level) = match product.content {
-        Content::Labels(_) => (product.legend.code_table().encode(values), 6),
+        Content::Labels(_) if product.has_wide_codes() => (product.codes_of(values), 6),
+        content @ Content::Labels(_) => return deflate::zlib(&product.codes_of(values), content.block()),
         // The low bits of a probability are noise, and repay no effort.
-        content => (predicted(values, content), 1),
+        content => (predicted(values, content).into(), 1),
     };
     let mut compressor = Compressor::new(CompressionLvl::new(level).expect("it is a level"));
     let mut bytes = vec![0; compressor.zlib_compress_bound(stored.len())];

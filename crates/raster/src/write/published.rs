@@ -1,7 +1,5 @@
 //! A raster that we have published, read block by block as we wrote it, and its next version, in which only some blocks differ.
 
-mod chunks;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -35,8 +33,6 @@ pub struct PublishedMap {
     parent: Option<Parent>,
     /// A Zarr's chunks, by the paths that a draft gives them.
     chunks: BTreeMap<String, Place>,
-    /// Whether the next version may leave those where they are, if they have originals.
-    can_be_patched: bool,
     open: Recent<(u64, u64), Slot>,
 }
 
@@ -94,22 +90,20 @@ impl Product {
 impl PublishedMap {
     /// The version must be of a raster like this output.
     pub fn new(output: Output, parent: Option<Parent>) -> Result<PublishedMap, OutputError> {
-        let (mut chunks, mut can_be_patched) = (BTreeMap::new(), false);
+        let mut chunks = BTreeMap::new();
         if let Some(parent) = parent.as_ref().filter(|_| output.format == Format::Zarr) {
             let array = format!("{}/", zarr::variable(output.product.content));
             let metadata = output.reading(|| output.place.join(&format!("{array}.zarray")).text())?;
             let metadata = metadata.and_then(|text| serde_json::from_slice::<serde_json::Value>(&text.bytes).ok());
             let separator = if metadata.is_some_and(|it| it["dimension_separator"] == "/") { '/' } else { '.' };
-            let paths;
-            (paths, can_be_patched) = parent.inner_files()?;
-            for path in paths {
+            for path in parent.inner_files()? {
                 let key = path.strip_prefix(&array).and_then(|key| key.split_once(separator));
                 if let Some((row, column)) = key.filter(|it| it.0.parse::<u64>().and(it.1.parse::<u64>()).is_ok()) {
                     chunks.insert(format!("{array}{row}.{column}"), output.place.join(&path));
                 }
             }
         }
-        Ok(PublishedMap { output, parent, chunks, can_be_patched, open: Mutex::default() })
+        Ok(PublishedMap { output, parent, chunks, open: Mutex::default() })
     }
 
     /// That of the squares which are decoded together.
@@ -148,12 +142,9 @@ impl PublishedMap {
     }
 
     fn chunk(&self, chunk: Rect) -> Result<Vec<u8>, OutputError> {
-        self.unpacked(self.stored_chunk(&zarr::chunk_path(&self.output.product, (chunk.top, chunk.left)))?)
-    }
-
-    fn stored_chunk(&self, path: &str) -> Result<Option<Bytes>, OutputError> {
+        let path = zarr::chunk_path(&self.output.product, (chunk.top, chunk.left));
         let read = |place: &Place| place.open()?.ok_or_else(|| place.changed()).and_then(|it| it.read(0..it.size()));
-        self.output.reading(|| self.chunks.get(path).map(read).transpose())
+        self.unpacked(self.output.reading(|| self.chunks.get(&path).map(read).transpose())?)
     }
 
     /// The values of a block or a chunk that is stored like this, or was left out.
@@ -216,7 +207,7 @@ impl PublishedMap {
         let blocks = blocks_touching(edit.rects.iter().copied(), self.block_side());
         let mut contents = map.contents(vec![Part::File], provenance);
         if output.format == Format::Zarr {
-            return self.revise_chunks(map, &blocks, edit, contents);
+            return Ok(Contents { parts: self.revise_chunks(map.clone(), &blocks, edit)?, ..contents });
         }
         draft.make_room_for(&Part::File)?;
         if output.format == Format::Tiff {
@@ -248,6 +239,25 @@ impl PublishedMap {
             draft.put(&Part::File, &mut index.as_bytes(), index.len() as u64)?;
         }
         Ok(contents)
+    }
+
+    /// Paints the `touched` chunks of a Zarr, copies the others, and gives all of them.
+    fn revise_chunks(&self, mut map: MapDraft, touched: &[Rect], edit: Edit) -> Result<Vec<Part>, OutputError> {
+        let product = &self.output.product;
+        let path_of = |chunk: Rect| zarr::chunk_path(product, (chunk.top, chunk.left));
+        map.take_free_names()?;
+        map.draft.make_room_for(&Part::Inner(path_of(product.extent())))?;
+        let repaint = |&chunk: &Rect| {
+            let mut values = self.chunk(chunk)?;
+            (edit.repaint)(chunk, &mut values)?;
+            map.draft.put_chunk(path_of(chunk), zarr::encode_chunk(&values, product).into()).map(|()| path_of(chunk))
+        };
+        let own = side_by_side(touched, edit.threads, repaint)?;
+        let mut others = self.chunks.clone();
+        own.iter().for_each(|path| drop(others.remove(path)));
+        let others = Vec::from_iter(others.into_iter().map(|(path, place)| (Part::Inner(path), place)));
+        map.draft.carry_over(&others)?;
+        Ok(own.into_iter().map(Part::Inner).chain(others.into_iter().map(|(part, _)| part)).collect())
     }
 
     fn has_piece(&self, piece: Rect) -> bool {

@@ -65,7 +65,7 @@ def test_every_operation_answers_as_described(up, tmp_path):
     request["seen"] = call("post", "/v1/outputs/positions", {"path": str(tmp_path / "map.tif")})
     parts["job"] = call("post", "/v1/jobs", request | {"name": "all keys", "output": {"path": str(tmp_path / "map.tif")}})["job"]
     call("get", "/v1/jobs/{job}/events")
-    for path in ("", "/best", "/labels", "/log", "/map", "/map.tif", "/progress"):
+    for path in ("", "/best", "/labels", "/log", "/map", "/map.tif", "/progress", "/whereabouts"):
         call("get", "/v1/jobs/{job}" + path)
     corner = {"top": 0, "left": 0, "step": 1}
     call("get", "/v1/jobs/{job}/guide", query=corner)

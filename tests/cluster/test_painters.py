@@ -50,3 +50,19 @@ def test_a_worker_that_joins_late_and_fails_to_store_at_first_is_asked_to_store_
         finally:
             worker.kill()
     assert cluster.status(job)["state"] == "done" and has_stored.is_set()
+
+
+def test_a_capped_job_has_no_more_pieces_under_way_than_cores(bucket, up):
+    cluster = up(2, "--allow-write=s3://bucket")
+    under_way, counts = set(), []
+
+    def meddle(request):
+        if request.command == "PUT" and (leaf := re.search(r"/extras/.*/(\d+-\d+)$", request.key)):
+            under_way.add(leaf[1])
+            time.sleep(0.1)
+            counts.append(len(under_way))
+            under_way.discard(leaf[1])
+
+    bucket.meddle = meddle
+    cluster.ask("label", "mosaic:64x8192", "--max-rounds", 1, "--max-cores", 1, "-o", "s3://bucket/map.zarr")
+    assert len(counts) >= 8 and max(counts) == 1

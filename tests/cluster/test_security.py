@@ -21,7 +21,7 @@ from test_api import peer_channel
 SMALL = {"model": "mosaic:64x64"}
 JOB = "jobs/0123456789abcdef"
 LOOKING = [("GET", path) for path in ("node", "nodes", "etcd", "session", "jobs", JOB, f"{JOB}/events", f"{JOB}/best", f"{JOB}/labels")]
-LOOKING += [("GET", "resources"), ("GET", f"{JOB}/progress"), ("GET", f"{JOB}/log")]
+LOOKING += [("GET", "resources"), ("GET", f"{JOB}/progress"), ("GET", f"{JOB}/log"), ("GET", f"{JOB}/whereabouts")]
 LOOKING += [("POST", f"{JOB}/rounds/1/{what}") for what in ("tiles", "pieces")]
 RUNNING = [("POST", path) for path in ("jobs", "estimate", "check", "blobs", "blobs/renew", f"{JOB}/cancel")] + [("DELETE", JOB)]
 RULING = [("GET", "users"), ("POST", "users"), ("GET", "users/nobody"), ("DELETE", "users/nobody"), ("GET", "recovery"), ("POST", "recovery/users"), ("POST", "recovery")]

@@ -93,6 +93,14 @@ impl Piece {
         }
     }
 
+    /// The tile in its middle.
+    pub fn middle_tile(&self, tiling: Tiling) -> Option<TileId> {
+        let (top, left) = self.layer.window.map_or((0, 0), |window| (window.top, window.left));
+        let Rect { height, width, .. } = self.rect;
+        let (top, left) = (top + self.rect.top + height as u64 / 2, left + self.rect.left + width as u64 / 2);
+        tiling.covering(Rect { top, left, height: 1, width: 1 }).next()
+    }
+
     /// Whether it shows confidence or trust, rather than labels or marginals.
     pub fn is_confidence(&self) -> bool {
         self.layer.measure.is_some()

@@ -1,12 +1,13 @@
 //! Deals the pieces of a result to all the threads of all the nodes, and stores the blocks that they send back.
 //!
-//! A piece comes out the same whoever paints it, so it does no harm to ask twice. The piece of a node that has died or
+//! A piece comes out the same whoever paints it, so it does no harm to [ask twice](backlog). The piece of a node that has died or
 //! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is left out
 //! [for a while](roster). If none can, a patient client waits for that to change, as the job's rounds would.
 //!
 //! A firewall may hide all nodes but the one in use. So that gets the first piece, and once any node has failed, pieces
 //! go only to those that answer.
 
+mod backlog;
 mod roster;
 
 use std::cell::Cell;
@@ -20,19 +21,24 @@ use seamline_io::OutputError;
 use seamline_io::pulse::{self, Pulse};
 use seamline_job::{Draft, Piece};
 use seamline_model::Round;
+use seamline_protocol::Whereabouts;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use self::backlog::Backlog;
 use self::roster::{Roster, Worker};
 use super::Place;
 use super::nodes::{broken, send};
 use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote};
-use crate::api::{Error, JobId};
+use crate::api::{BestView, Error, JobId};
 use crate::painting::Painted;
 use crate::{machine, release};
 
 /// How often the dealer asks which nodes are up.
 const RENEW_EVERY: Duration = Duration::from_secs(3);
+
+/// How often it looks for pieces that are overdue.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The most pieces whose blocks are sent to this process. Each may have one of 4 MiB on its way.
 const SENDERS_MAX: usize = 256;
@@ -44,7 +50,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(20);
 /// A piece that a worker has been asked for.
 struct Assignment {
     worker: Worker,
-    piece: Piece,
+    /// Its number.
+    piece: usize,
     /// Whether the worker was to store it.
     stores: bool,
     asked: Instant,
@@ -86,6 +93,8 @@ enum News {
     RollCall { present: Vec<Worker>, absent: Vec<Worker> },
     /// The nodes that are up, each with its places for pieces.
     Places(Vec<(String, usize)>),
+    /// It is time to look for pieces that are overdue.
+    Look,
 }
 
 pub(super) struct Dealer<'a> {
@@ -94,7 +103,10 @@ pub(super) struct Dealer<'a> {
     storing: &'a Storing,
     job: JobId,
     round: Round,
-    waiting: VecDeque<Piece>,
+    pieces: Vec<Piece>,
+    backlog: Backlog,
+    /// The job's cap on its cores. A piece takes one.
+    at_work_max: usize,
     /// The nodes that cannot paint this result, and what each has said.
     unable: BTreeMap<String, Complaint>,
     roster: Roster,
@@ -103,27 +115,42 @@ pub(super) struct Dealer<'a> {
 }
 
 impl<'a> Dealer<'a> {
-    pub fn new(place: &'a Place, draft: &'a Draft, storing: &'a Storing, job: JobId, round: Round) -> Dealer<'a> {
-        let mut pieces = Vec::from_iter(draft.pieces().into_iter().enumerate());
-        if matches!(place, Place::Cluster(_)) && pieces.iter().filter(|it| it.1.store_if_possible).count() > SENDERS_MAX
-        {
+    pub async fn new(
+        place: &'a Place,
+        draft: &'a Draft,
+        storing: &'a Storing,
+        job: JobId,
+        best: &BestView,
+    ) -> Result<Dealer<'a>, Error> {
+        let pieces = draft.pieces();
+        let whereabouts: Whereabouts = match place {
+            Place::Cluster(remote) if pieces.len() > 1 => {
+                remote.call(Method::GET, &format!("jobs/{job}/whereabouts")).await?
+            }
+            _ => Whereabouts::default(),
+        };
+        let tiling = best.task.tiling(&best.model);
+        let home = |piece: &Piece| whereabouts.node_of(piece.middle_tile(tiling.filter(|_| piece.store_if_possible)?)?);
+        let mut homes = Vec::from_iter(pieces.iter().map(home).enumerate());
+        let homeless = homes.iter().filter(|&&(piece, home)| home.is_none() && pieces[piece].store_if_possible);
+        if matches!(place, Place::Cluster(_)) && homeless.count() > SENDERS_MAX {
             // A node has the outputs of neighbouring pieces. In their own order, a few nodes would serve all painters at a time.
-            pieces.sort_by_key(|(number, _)| number.reverse_bits());
+            homes.sort_by_key(|(piece, _)| piece.reverse_bits());
         }
-        let waiting = pieces.into_iter().map(|(_, piece)| piece).collect();
-        let last_progress = Instant::now();
-        Dealer {
+        Ok(Dealer {
             place,
             draft,
             storing,
             job,
-            round,
-            waiting,
+            round: best.round,
+            backlog: Backlog::new(homes.into_iter()),
+            pieces,
+            at_work_max: whereabouts.cores_max.map_or(usize::MAX, |cores| cores.get() as usize),
             unable: BTreeMap::new(),
             roster: Roster::default(),
-            last_progress,
+            last_progress: Instant::now(),
             silence_max: SILENCE_MAX,
-        }
+        })
     }
 
     /// Has every piece written, and tells `progress` which part of them is. Gives the number that nodes have stored.
@@ -131,10 +158,10 @@ impl<'a> Dealer<'a> {
         seamline_io::allow_many_files();
         let total = self.draft.piece_count();
         let is_cluster = matches!(self.place, Place::Cluster(_));
-        let mut written = total - self.waiting.len();
+        let mut written = total - self.pieces.len();
         let mut stored_by_nodes = 0;
-        while !self.waiting.is_empty() {
-            let per_thread = self.waiting.iter().map(Piece::per_thread).min().unwrap_or(1);
+        let per_thread = self.pieces.iter().map(Piece::per_thread).min().unwrap_or(1);
+        while !self.backlog.is_finished() {
             let mut places = self.place.places(per_thread).await?;
             places.retain(|(node, _)| !self.unable.contains_key(node));
             let workers = self.roster.begin(&places);
@@ -148,14 +175,14 @@ impl<'a> Dealer<'a> {
                 progress(written as f32 / total as f32);
             };
             self.employ(workers.into(), per_thread, &mut count).await?;
-            if !self.waiting.is_empty() {
+            if !self.backlog.is_finished() {
                 sleep(RETRY_AFTER_MAX).await;
             }
         }
         Ok(stored_by_nodes)
     }
 
-    /// Keeps these workers busy until no piece is waiting, or none of them is fit to work.
+    /// Keeps these workers busy until all pieces are finished, or none of them is fit to work.
     async fn employ(
         &mut self,
         mut idle: VecDeque<Worker>,
@@ -165,17 +192,20 @@ impl<'a> Dealer<'a> {
         let mut expected: FuturesUnordered<LocalBoxFuture<'a, News>> = FuturesUnordered::new();
         if let Place::Cluster(_) = self.place {
             expected.push(self.place.next_places(per_thread).boxed_local());
+            expected.push(next_look());
         }
         let (mut at_work, mut senders) = (0, 0);
         let mut was_any_silent = false;
         let (mut has_called_roll, mut is_calling_roll) = (false, false);
         loop {
-            while let Some(assignment) = self.next_assignment(&mut idle, senders < SENDERS_MAX) {
+            while at_work < self.at_work_max
+                && let Some(assignment) = self.next_assignment(&mut idle, senders < SENDERS_MAX)
+            {
                 at_work += 1;
                 senders += usize::from(!assignment.stores);
                 expected.push(self.assign(assignment));
             }
-            if at_work == 0 && (self.waiting.is_empty() || !is_calling_roll) {
+            if self.backlog.is_finished() || (at_work == 0 && !is_calling_roll) {
                 if was_any_silent {
                     self.silence_max *= 2;
                 }
@@ -196,13 +226,21 @@ impl<'a> Dealer<'a> {
                     idle = others;
                     dismissed.push_back(worker);
                     dismissed.into_iter().for_each(|worker| self.roster.dismiss(worker, asked, now));
-                    self.waiting.push_front(piece);
+                    self.backlog.give_back(piece);
                     was_any_silent = true;
+                    continue;
+                }
+                News::Look => {
+                    for assignment in self.second_tries(&mut idle, self.at_work_max - at_work) {
+                        at_work += 1;
+                        expected.push(self.assign(assignment));
+                    }
+                    expected.push(next_look());
                     continue;
                 }
                 News::Places(places) => {
                     // Near the end, a node that has failed before could only make the last pieces late.
-                    if self.waiting.len() > idle.len() {
+                    if self.backlog.waiting() > idle.len() {
                         for worker in self.roster.renew(&places, self.last_progress, now) {
                             self.unable.remove(&worker.node);
                             idle.push_back(worker);
@@ -232,26 +270,28 @@ impl<'a> Dealer<'a> {
             match outcome {
                 Ok(Outcome::Finished { is_stored }) => {
                     self.last_progress = now;
-                    count(is_stored);
+                    if self.backlog.finish(piece, now - asked) {
+                        count(is_stored);
+                    }
                     if stores {
                         self.roster.note_storing(&worker.node, is_stored, asked, now);
                     }
                     idle.push_back(worker);
                 }
                 Ok(Outcome::OutOfReach(why)) => {
-                    self.waiting.push_front(piece);
+                    self.backlog.give_back(piece);
                     self.unable.insert(worker.node.clone(), Complaint { why, may_pass: true });
                     self.roster.dismiss(worker, asked, now);
                 }
                 Err(Failure::Cluster(Error::Unreadable(why))) => {
-                    self.waiting.push_front(piece);
+                    self.backlog.give_back(piece);
                     self.unable.insert(worker.node.clone(), Complaint { why, may_pass: false });
                     self.roster.dismiss(worker, asked, now);
                 }
                 Err(Failure::Cluster(error)) => {
                     let worker = Worker { stalls: worker.stalls + 1, ..worker };
                     self.put_up_with(error)?;
-                    self.waiting.push_front(piece);
+                    self.backlog.give_back(piece);
                     expected.push(self.place.rest(worker).map(News::Rested).boxed_local());
                     if let Place::Cluster(remote) = self.place
                         && !has_called_roll
@@ -265,12 +305,34 @@ impl<'a> Dealer<'a> {
         }
     }
 
-    /// Gives the next piece to the first idle worker that may have it.
+    /// Gives a waiting piece to the first idle worker that may have one.
     fn next_assignment(&mut self, idle: &mut VecDeque<Worker>, may_send: bool) -> Option<Assignment> {
-        let (asked, may_be_stored) = (Instant::now(), self.waiting.front()?.store_if_possible);
-        let stores = |worker: &Worker| may_be_stored && self.roster.stores(&worker.node, asked);
-        let worker = idle.remove(idle.iter().position(|worker| may_send || stores(worker))?)?;
-        Some(Assignment { stores: stores(&worker), worker, piece: self.waiting.pop_front()?, asked })
+        let asked = Instant::now();
+        let place = idle.iter().position(|worker| may_send || self.roster.stores(&worker.node, asked))?;
+        let piece = self.backlog.take(&idle[place].node)?;
+        let stores = self.pieces[piece].store_if_possible && self.roster.stores(&idle[place].node, asked);
+        if !stores && !may_send {
+            self.backlog.give_back(piece);
+            return None;
+        }
+        let worker = idle.remove(place)?;
+        if stores {
+            self.backlog.allow_second_try(piece, &worker.node, asked);
+        }
+        Some(Assignment { stores, worker, piece, asked })
+    }
+
+    /// Gives up to so many overdue pieces to the idle workers that have been the last to finish one, on other nodes.
+    fn second_tries(&mut self, idle: &mut VecDeque<Worker>, count_max: usize) -> Vec<Assignment> {
+        let asked = Instant::now();
+        let overdue = if self.pieces.len() > SENDERS_MAX { self.backlog.overdue(asked) } else { Vec::new() };
+        let assign = |(piece, slow_node): (usize, String)| {
+            let is_fit = |worker: &Worker| worker.node != slow_node && self.roster.stores(&worker.node, asked);
+            let worker = idle.remove(idle.iter().rposition(is_fit)?)?;
+            self.backlog.try_again(piece);
+            Some(Assignment { stores: true, worker, piece, asked })
+        };
+        overdue.into_iter().filter_map(assign).take(count_max).collect()
     }
 
     /// Why no node can paint. All are asked again after this, since one may have got the job's engine or its input back.
@@ -307,8 +369,9 @@ impl<'a> Dealer<'a> {
 
     fn assign(&self, assignment: Assignment) -> LocalBoxFuture<'a, News> {
         let Dealer { place, draft, storing, job, round, silence_max, .. } = *self;
+        let piece = self.pieces[assignment.piece].clone();
         Box::pin(async move {
-            let Assignment { worker, piece, stores, .. } = &assignment;
+            let (Assignment { worker, stores, .. }, piece) = (&assignment, &piece);
             let mut asked = piece.clone();
             asked.store_if_possible = *stores;
             let outcome = match place {
@@ -329,6 +392,10 @@ impl<'a> Dealer<'a> {
             News::Returned(assignment, outcome)
         })
     }
+}
+
+fn next_look<'a>() -> LocalBoxFuture<'a, News> {
+    sleep(LOOK_EVERY).map(|()| News::Look).boxed_local()
 }
 
 /// A stream that ends early, and says so in `is_silent`, if it has to wait too long for an item.

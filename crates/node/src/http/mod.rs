@@ -91,6 +91,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(page::map))
         .routes(routes!(page::sketch))
         .routes(routes!(results::tiles))
+        .routes(routes!(results::whereabouts))
         .routes(routes!(results::piece))
         .routes(routes!(results::measure))
         .routes(routes!(polygons::outline))

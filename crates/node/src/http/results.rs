@@ -111,6 +111,12 @@ pub(super) fn garbled() -> Error {
     Error::Unavailable("an output is garbled".into())
 }
 
+/// Which nodes have a job's outputs. This is for the program's own use.
+#[utoipa::path(get, path = "/v1/jobs/{job}/whereabouts", responses((status = OK, body = Object)))]
+pub(super) async fn whereabouts(Looking(service): Looking, Job(job): Job) -> Result<impl IntoResponse, Error> {
+    service.whereabouts(job).await.map(Json)
+}
+
 /// Paints one piece of a raster that the caller will publish.
 #[utoipa::path(
     post, path = "/v1/jobs/{job}/rounds/{round}/pieces", request_body = Object,

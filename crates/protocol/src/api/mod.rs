@@ -15,6 +15,7 @@ mod shortage;
 mod users;
 mod version;
 mod voids;
+mod whereabouts;
 
 pub use config::{Address, Bug, Config, Mode, Profile, Role};
 pub use consumption::{Consumption, StoreRequests};
@@ -32,3 +33,4 @@ pub use shortage::{Resource, Shortage};
 pub use users::{Users, UsersVersion};
 pub(crate) use version::Version;
 pub use voids::Voids;
+pub use whereabouts::Whereabouts;

@@ -51,6 +51,18 @@ class Request(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(b"" if self.command == "HEAD" else body)
 
+    def trickle(self, bytes_a_second: int) -> None:
+        """Answers so slowly, and closes the connection. It is for `meddle`."""
+        status, headers, body = self.server.answer(self)
+        self.send_response(status)
+        for name, value in (headers | {"Content-Length": len(body), "Connection": "close"}).items():
+            self.send_header(name, str(value))
+        self.end_headers()
+        for start in range(0, len(body), step := bytes_a_second // 4):
+            self.wfile.write(body[start : start + step])
+            time.sleep(0.25)
+        raise ConnectionError
+
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve
 
 
@@ -58,7 +70,7 @@ class Bucket(http.server.ThreadingHTTPServer):
     """As much of S3 as Seamline uses, with conditions, multipart uploads and paged listings. `meddle` may answer first."""
 
     request_queue_size, page, bytes_a_second = 256, 1000, 1e12
-    heads_have_lengths = True
+    heads_have_lengths = counts_from_the_end = True
 
     def __init__(self, home: Path) -> None:
         super().__init__(("127.0.0.1", 0), Request)
@@ -156,7 +168,10 @@ class Bucket(http.server.ThreadingHTTPServer):
             if body is None or request.source:
                 return error(404, "NoSuchKey")
             headers = {"ETag": tag, "Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
-            if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", request.headers.get("Range", ""))):
+            asked = request.headers.get("Range", "")
+            if self.counts_from_the_end and (suffix := re.fullmatch(r"bytes=-(\d+)", asked)):
+                asked = f"bytes={max(0, len(body) - int(suffix[1]))}-{len(body)}"
+            if not (wanted := re.fullmatch(r"bytes=(\d+)-(\d+)", asked)):
                 return 200, headers, body
             if int(wanted[1]) >= len(body):
                 return error(416, "InvalidRange")

@@ -29,3 +29,19 @@ def test_a_job_whose_input_hangs_does_not_make_slow_input_pass_for_hung(bucket, 
         assert not cluster.count_in_logs(f"job {slow}: the input does not answer")
     finally:
         is_over.set()
+
+
+def test_tiles_that_wait_for_one_slow_read_do_not_pass_for_hung(bucket, folders, tmp_path):
+    """Two tiles share the guess at their seam, so one thread reads while the other waits for that guess."""
+    scores = np.random.default_rng(1).normal(size=(3, 64, 128)).astype("f4")
+    zarr.create_array(
+        tmp_path / "in/a.zarr", data=scores, chunks=scores.shape, compressors=None, dimension_names=["band", "y", "x"]
+    )
+    bucket.upload(tmp_path / "in")
+    cluster = folders().up("--nodes", 1, "--threads", 2, "--allow-read=s3://bucket")
+    bucket.meddle = lambda request: request.trickle(scores.nbytes // 20) if ".zarr/c/" in request.key else None
+    words = "--scores", "logits", "--trust-input", "--max-rounds", 1, "--tile", 64, "--shards", 2, "--detach"
+    job = cluster.ask("label", "s3://bucket/in/a.zarr", *words)[0]["job"]
+    has_hung = lambda: cluster.count_in_logs("the input does not answer")
+    rig.until(lambda: cluster.status(job)["state"] == "done" or has_hung(), "the job")
+    assert not has_hung()

@@ -1,11 +1,15 @@
 """The planner joins the blocks of any layout that keeps neighbours together."""
 
+import subprocess
+
 import numpy as np
 import pytest
+import zarr
 
 import jobs
 import rasters
 import stores
+from bucket import Bucket
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -45,3 +49,36 @@ def test_a_request_brings_many_blocks(tmp_path, layout, shards):
     # The planner learns of a shard's tiles when that is ready. At worst, each row of a tile's blocks is fetched by itself.
     rows = (SIDE // BLOCK) * (SIDE // TILE) * (len(scores) if layout in ("planes", "stack") else 1)
     assert len(requests) < (SIDE // BLOCK) ** 2 // 2 + (rows if shards > 1 else 0)
+
+
+def label_from(bucket, folder, **layout):
+    """Labels four chunks of 1.3 MB in a bucket, and compares the map with that of the same files on a disk."""
+    scores = np.random.default_rng(1).normal(size=(5, 2 * TILE, 2 * TILE)).astype("f4")
+    how = {"chunks": (5, TILE, TILE), "compressors": None, "dimension_names": ["band", "y", "x"]}
+    zarr.create_array(folder / "a.zarr", data=scores, **how, **layout)
+    bucket.upload(folder / "a.zarr")
+    flags = "--scores", "logits", "--trust-input", "--smoothing", 0.1, "--max-rounds", 1, "--threads", 2
+    with stores.serving(bucket):
+        command = jobs.command("label", "s3://bucket/a.zarr", *flags, "-o", folder / "far.npy")
+        subprocess.run(command, env=bucket.env, check=True, capture_output=True, timeout=400)
+    assert np.array_equal(np.load(folder / "far.npy"), jobs.label(folder / "a.zarr", *flags).labels)
+
+
+@pytest.mark.parametrize("counts_from_the_end", [True, False])
+def test_a_shards_index_comes_with_the_request_that_opens_it(tmp_path, counts_from_the_end):
+    bucket, ranges = Bucket(tmp_path), set()
+    bucket.counts_from_the_end = counts_from_the_end
+    bucket.meddle = lambda request: ranges.add(request.headers["Range"]) if "/c/" in request.key else None
+    label_from(bucket, tmp_path, shards=(5, 2 * TILE, 2 * TILE))
+    size = len(bucket.objects["a.zarr/c/0/0/0"][0])
+    of_start_and_index = {"bytes=0-65535", f"bytes={size - 4 * 16 - 4}-{size - 1}"}
+    assert ranges & of_start_and_index == (set() if counts_from_the_end else of_start_and_index)
+
+
+@pytest.mark.parametrize("layout", [{}, {"shards": (5, 2 * TILE, 2 * TILE)}], ids=["chunks", "shards"])
+def test_the_rest_of_an_answer_that_trickles_is_asked_for_again(tmp_path, layout):
+    bucket = Bucket(tmp_path)
+    is_long = lambda request: "/c/" in request.key and len(bucket.answer(request)[2]) > 1 << 20
+    trickled = bucket.once(is_long, lambda request: request.trickle(1000))
+    label_from(bucket, tmp_path, **layout)
+    assert trickled

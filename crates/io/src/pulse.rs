@@ -45,6 +45,8 @@ pub struct Meter {
     pub writes: AtomicU64,
     /// Those of either kind that the store was too busy for.
     pub refusals: AtomicU64,
+    /// The bytes that their answers have brought. Nobody takes these.
+    pub received_bytes: AtomicU64,
 }
 
 /// What one piece of work has of the memory for opening files, on all its threads.

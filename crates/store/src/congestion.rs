@@ -36,10 +36,14 @@ struct State {
 pub struct Turn<'a>(&'a Window);
 
 impl Window {
-    /// Meanwhile it calls `beat` now and then, if the store serves those ahead.
-    pub async fn turn(&self, can_wait: bool, beat: impl Fn()) -> Turn<'_> {
+    /// The request can wait until it is `awaited`. Meanwhile it calls `beat` now and then, if the store serves those ahead.
+    pub async fn turn(&self, awaited: impl Future<Output = ()>, beat: impl Fn()) -> Turn<'_> {
         let mut wait = std::pin::pin!(async {
-            let _let_in = if can_wait { Some(self.outer_line.lock().await) } else { None };
+            let _let_in = tokio::select! {
+                biased;
+                () = awaited => None,
+                place = self.outer_line.lock() => Some(place),
+            };
             let _next = self.line.lock().await;
             while self.is_full() && tokio::time::timeout(WAIT_MAX, self.ended.notified()).await.is_ok() {}
             self.state.lock().unwrap().under_way += 1;
@@ -82,6 +86,7 @@ impl Drop for Turn<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use futures_util::FutureExt;
@@ -91,12 +96,20 @@ mod tests {
     #[tokio::test]
     async fn a_request_that_is_waited_for_passes_those_that_read_ahead() {
         let window = Window::default();
-        window.turn(false, || ()).await.end(true);
-        let held = window.turn(true, || ()).await;
-        let mut waiting = [true, true, true, false].map(|can_wait| Box::pin(window.turn(can_wait, || ())));
+        window.turn(ready(()), || ()).await.end(true);
+        let held = window.turn(pending(), || ()).await;
+        let readers = [(); 5].map(|()| Notify::new());
+        readers[4].notify_one();
+        let mut waiting = readers.each_ref().map(|reader| Box::pin(window.turn(reader.notified(), || ())));
+        assert!(waiting.iter_mut().all(|request| request.now_or_never().is_none()));
+        // A reader has come for one that was already in line.
+        readers[3].notify_one();
         assert!(waiting.iter_mut().all(|request| request.now_or_never().is_none()));
         drop(held);
-        assert_eq!(waiting.each_mut().map(|request| request.now_or_never().is_some()), [true, false, false, true]);
+        assert_eq!(
+            [0, 1, 2, 4, 3].map(|at| (&mut waiting[at]).now_or_never().is_some()),
+            [true, false, false, true, true]
+        );
     }
 
     #[tokio::test]
@@ -105,7 +118,7 @@ mod tests {
         let read = async |_| {
             let mut served = 0;
             while served < 30 {
-                let turn = window.turn(false, || ()).await;
+                let turn = window.turn(ready(()), || ()).await;
                 let place = serving.try_acquire();
                 tokio::time::sleep(Duration::from_millis(1)).await;
                 served += usize::from(place.is_ok());

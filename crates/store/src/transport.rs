@@ -22,7 +22,8 @@ use crate::regions::Region;
 use crate::stray_keys::with_strays_as_folders;
 use crate::wire::Wire;
 
-const SHORT_BYTES_MAX: u64 = 1 << 20;
+/// An answer that is no longer is given only once all of it has come.
+pub const SHORT_BYTES_MAX: u64 = 1 << 20;
 /// No memory can be set aside for an answer that gives no length, such as a listing.
 const UNDECLARED_BYTES_MAX: usize = 8 << 20;
 
@@ -65,7 +66,8 @@ pub fn retries() -> RetryConfig {
     RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRYING_MAX }
 }
 
-/// So some servers answer a range that reaches beyond the end, and all of them any range of an empty file.
+/// So some servers answer a range that reaches beyond the end, and all of them any range of an empty file. Some ignore a
+/// range that counts from the end.
 #[derive(Debug, thiserror::Error)]
 #[error("the server refuses a range of bytes with {0}")]
 pub struct RangeRefused(StatusCode);
@@ -284,6 +286,8 @@ impl Connector {
         let may_be_renewed =
             matches!(self.keys.get(), Some(Keys::AwsProfile(_))) && *self.contact.lock().unwrap() == Contact::Served;
         let has_token = request.headers().contains_key("x-amz-security-token");
+        let counts_from_the_end =
+            request.headers().get(header::RANGE).is_some_and(|it| it.as_bytes().starts_with(b"bytes=-"));
         let status = match (answer.status().as_u16(), code.as_ref().map(|code| &*code.0)) {
             // S3 sends the status of a long request before it knows the outcome.
             (200, Some(_))
@@ -294,6 +298,9 @@ impl Connector {
             (400, None) if may_be_renewed && request.method() == Method::HEAD && has_token => TO_RETRY,
             (400, Some("ExpiredToken")) => StatusCode::FORBIDDEN,
             (400 | 416, _) if request.headers().contains_key(header::RANGE) => {
+                return Err(HttpError::new(HttpErrorKind::Unknown, RangeRefused(answer.status())));
+            }
+            (200, None) if counts_from_the_end => {
                 return Err(HttpError::new(HttpErrorKind::Unknown, RangeRefused(answer.status())));
             }
             (400, _) if self.is_for_a_web_server => return Err(HttpError::new(HttpErrorKind::Unknown, BadRequest)),

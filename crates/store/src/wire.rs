@@ -16,7 +16,7 @@ use reqwest::header::CONTENT_LENGTH;
 use reqwest::redirect::Policy;
 use seamline_io::access;
 use seamline_io::pulse::{self, Pulse};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{sleep, timeout};
 
 use crate::congestion::Window;
@@ -55,6 +55,16 @@ fn may_hedge() -> bool {
 tokio::task_local! {
     /// That of the work which waits for this task's requests. It beats whenever they move.
     pub static PULSE: Pulse;
+
+    /// It is set when a reader has come to wait for this task, which was begun [ahead](Pulse::can_wait).
+    pub static AWAITED: Arc<SetOnce<()>>;
+}
+
+/// Returns as soon as somebody waits for this task's requests.
+pub async fn until_awaited() {
+    if PULSE.try_with(Pulse::can_wait).unwrap_or(false) {
+        AWAITED.try_with(Arc::clone).unwrap_or_default().wait().await;
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -123,8 +133,7 @@ impl Wire {
         let meter = PULSE.try_with(Pulse::meter).unwrap_or_default();
         if is_read { &meter.reads } else { &meter.writes }.fetch_add(1, Relaxed);
         let request = http::Request::from_parts(head, body).try_into().map_err(failure)?;
-        let can_wait = PULSE.try_with(Pulse::can_wait).unwrap_or(false);
-        let turn = if let Some(window) = &self.window { Some(window.turn(can_wait, beat).await) } else { None };
+        let turn = if let Some(window) = &self.window { Some(window.turn(until_awaited(), beat).await) } else { None };
         let mut answer = pin!(self.client.execute(request));
         let answer = loop {
             let silence = async {
@@ -143,8 +152,12 @@ impl Wire {
         meter.refusals.fetch_add(is_refused.into(), Relaxed);
         turn.into_iter().for_each(|turn| turn.end(is_refused));
         let (silence, is_progress) = (self.silence, !answer.status().is_server_error());
+        let meter = answer.status().is_success().then_some(meter);
         let frames = |body: reqwest::Body| {
-            stream::try_unfold(body.into_data_stream(), move |mut parts| async move {
+            let parts = body.into_data_stream().inspect_ok(move |part| {
+                meter.iter().for_each(|meter| _ = meter.received_bytes.fetch_add(part.len() as u64, Relaxed));
+            });
+            stream::try_unfold(parts, move |mut parts| async move {
                 if is_progress {
                     beat();
                 }

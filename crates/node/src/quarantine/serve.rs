@@ -273,6 +273,8 @@ struct Progress {
     thread: String,
     pulse: Pulse,
     looks: VecDeque<Activity>,
+    /// What stores had sent to its subject at the last look.
+    received_bytes: u64,
 }
 
 impl Calls {
@@ -284,7 +286,9 @@ impl Calls {
     fn serve(&self, number: u64, meter: &Arc<Meter>, work: impl FnOnce() -> Result<Answer, InputError>) -> News {
         let thread = format!("self/task/{}", rustix::thread::gettid().as_raw_nonzero());
         let pulse = Pulse::metered(meter.clone());
-        self.served.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
+        let received_bytes = meter.received_bytes.load(Ordering::Relaxed);
+        let progress = Progress { thread, pulse: pulse.clone(), looks: VecDeque::new(), received_bytes };
+        self.served.lock().unwrap().insert(number, progress);
         let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(|| news_of(work()))));
         self.served.lock().unwrap().remove(&number);
         self.unanswered.fetch_sub(1, Ordering::SeqCst);
@@ -298,7 +302,8 @@ impl Calls {
                 if let Some(share) = progress.pulse.take_advance() {
                     parent.tell(number, News::Note(storage::Note::installed(share)));
                 }
-                if progress.pulse.take() || progress.is_computing() {
+                let has_received = progress.has_received();
+                if progress.pulse.take() || has_received || progress.is_computing() {
                     parent.tell(number, News::Working);
                 }
             }
@@ -307,6 +312,13 @@ impl Calls {
 }
 
 impl Progress {
+    /// Whether any of its subject's input has come since the last look. A call may wait for that on behalf of another, in
+    /// a lock or a queue that passes no pulse on.
+    fn has_received(&mut self) -> bool {
+        let bytes = self.pulse.meter().received_bytes.load(Ordering::Relaxed);
+        std::mem::replace(&mut self.received_bytes, bytes) != bytes
+    }
+
     /// Takes another look at the thread. Where the system does not say, it is taken to compute.
     fn is_computing(&mut self) -> bool {
         let Some(now) = machine::activity(&self.thread) else { return true };

@@ -113,7 +113,7 @@ impl Bucket for Cloud {
     fn get(&self, object: &Place, range: Option<Range<u64>>) -> io::Result<Bytes> {
         let remote = Remote::to_read(&object.to_string())?;
         if let Some(range) = range {
-            return Ok(remote.get_ranges(vec![range])?.remove(0).0);
+            return Ok(remote.get_range(range.into())?.0);
         }
         let admit = |size| if size > WHOLE_BYTES_MAX { Err(ErrorKind::FileTooLarge) } else { Ok(()) };
         Ok(remote.get(admit)?.ok_or(ErrorKind::NotFound)??.0)

@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::{GetOptions, ObjectStoreExt};
 use seamline_io::pulse::{self, Pulse};
 use seamline_model::InputError;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::AbortHandle;
 
 use super::remote::{Remote, explain};
 use super::site::Site;
 use super::{Fetched, Place, Stamp};
+use crate::wire::{AWAITED, until_awaited};
 
 /// The bytes between two ranges cost less than another request if they are no more than this.
 pub const GAP_BYTES_MAX: u64 = 32 << 10;
@@ -38,7 +38,7 @@ enum State<T> {
 struct Request {
     task: AbortHandle,
     pulse: Pulse,
-    is_awaited: Arc<Notify>,
+    awaited: Arc<SetOnce<()>>,
 }
 
 /// A range of a request's answer, which gets a buffer of its own so that it can be freed without the others.
@@ -57,7 +57,7 @@ impl<T> Coming<T> {
     /// Lets its request pass those that only read ahead.
     pub fn hurry(&self) {
         if let State::OnItsWay(_, request) = &self.0 {
-            request.is_awaited.notify_one();
+            let _ = request.awaited.set(());
         }
     }
 
@@ -89,19 +89,14 @@ impl Drop for Request {
 
 impl Request {
     /// `bytes` is its length, or 0 if that is not known.
-    fn start(
-        remote: &Remote,
-        site: Arc<Site>,
-        bytes: u64,
-        read: impl Future<Output = ()> + Send + 'static,
-    ) -> io::Result<Arc<Request>> {
-        let (pulse, is_awaited) = (Pulse::current(), Arc::new(Notify::new()));
-        let (can_wait, signal) = (pulse.can_wait(), is_awaited.clone());
-        let task = remote.spawn(async move {
-            let _room = if can_wait { site.room_ahead(bytes, &signal).await } else { None };
+    fn start(remote: &Remote, bytes: u64, read: impl Future<Output = ()> + Send + 'static) -> io::Result<Arc<Request>> {
+        let (site, pulse, awaited) = (Site::of(remote), Pulse::current(), Arc::new(SetOnce::new()));
+        let can_wait = pulse.can_wait();
+        let task = remote.spawn(AWAITED.scope(awaited.clone(), async move {
+            let _room = if can_wait { site.room_ahead(bytes, until_awaited()).await } else { None };
             read.await;
-        })?;
-        Ok(Arc::new(Request { task, pulse, is_awaited }))
+        }))?;
+        Ok(Arc::new(Request { task, pulse, awaited }))
     }
 }
 
@@ -114,10 +109,10 @@ impl Remote {
         on_arrival: impl FnOnce(u64) + Send + 'static,
     ) -> io::Result<Coming<Option<Fetched>>> {
         let (site, (sender, receiver)) = (Site::of(&self), mpsc::sync_channel(1));
-        let (line, remote, its_site) = (site.turns.line_of(&Pulse::current()), self.clone(), site.clone());
+        let (line, remote) = (site.turns.line_of(&Pulse::current()), self.clone());
         let get = async move {
             let _turn = site.turns.take(&line).await;
-            let answer = match site.hedged(|| remote.store.get(&remote.key)).await {
+            let answer = match remote.get_hedged(None).await {
                 Err(object_store::Error::NotFound { .. }) => return Ok(None),
                 answer => answer?,
             };
@@ -129,12 +124,12 @@ impl Remote {
         let read = async move {
             let _ = sender.send(get.await.map_err(|error| place.unreadable(explain(error))));
         };
-        Ok(Coming(State::OnItsWay(receiver, Request::start(&self, its_site, 0, read)?)))
+        Ok(Coming(State::OnItsWay(receiver, Request::start(&self, 0, read)?)))
     }
 
     /// Some ranges of the file with this stamp, none of them empty, in as few requests as pay.
     pub(super) fn start_reading(&self, place: &Place, stamp: Stamp, ranges: &[Range<u64>]) -> Vec<Coming<Bytes>> {
-        let (site, turns) = (Site::of(self), Arc::new(Semaphore::new(self.requests_max())));
+        let turns = Arc::new(Semaphore::new(self.requests_max()));
         let mut coming = Vec::with_capacity(ranges.len());
         for (span, members) in spans(ranges) {
             let part = |&member: &usize| {
@@ -142,11 +137,11 @@ impl Remote {
                 (Part { range: ranges[member].clone(), bytes: Vec::new(), sender: Some(sender) }, receiver)
             };
             let (mut parts, receivers): (Vec<_>, Vec<_>) = members.iter().map(part).unzip();
-            let (remote, its_site, its_place, turns) = (self.clone(), site.clone(), place.clone(), turns.clone());
+            let (remote, its_place, turns) = (self.clone(), place.clone(), turns.clone());
             let bytes = span.end - span.start;
             let read = async move {
                 let _turn = turns.acquire().await;
-                let error = match remote.read_span(&its_site, span, stamp, &mut parts).await {
+                let error = match remote.read_span(span, stamp, &mut parts).await {
                     Ok(()) => its_place.changed(),
                     Err(error) => its_place.unreadable(explain(error)),
                 };
@@ -154,7 +149,7 @@ impl Remote {
                     let _ = sender.send(Err(error.clone()));
                 }
             };
-            let request = Request::start(self, site.clone(), bytes, read);
+            let request = Request::start(self, bytes, read);
             coming.extend(members.into_iter().zip(receivers).map(|(member, receiver)| match &request {
                 Ok(request) => (member, Coming(State::OnItsWay(receiver, request.clone()))),
                 Err(error) => (member, Coming::here(Err(place.unreadable(error)))),
@@ -165,15 +160,8 @@ impl Remote {
     }
 
     /// Sends each part as soon as it is whole. If the file has changed, it leaves them unsent.
-    async fn read_span(
-        &self,
-        site: &Site,
-        span: Range<u64>,
-        stamp: Stamp,
-        mut parts: &mut [Part],
-    ) -> object_store::Result<()> {
-        let answer =
-            site.hedged(|| self.store.get_opts(&self.key, GetOptions::new().with_range(Some(span.clone())))).await?;
+    async fn read_span(&self, span: Range<u64>, stamp: Stamp, mut parts: &mut [Part]) -> object_store::Result<()> {
+        let answer = self.get_hedged(Some(span.clone().into())).await?;
         if Stamp::of_remote(&answer.meta) != stamp || answer.range != span {
             return Ok(());
         }
@@ -236,6 +224,7 @@ pub fn spans(ranges: &[Range<u64>]) -> Vec<(Range<u64>, Vec<usize>)> {
 
 #[cfg(test)]
 mod tests {
+    use object_store::ObjectStoreExt;
     use object_store::memory::InMemory;
     use object_store::path::Path as Key;
 

@@ -11,6 +11,7 @@ mod site;
 mod stamp;
 mod state;
 mod store;
+mod trickles;
 mod turns;
 mod versionless;
 
@@ -31,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use bucket::{Bucket, Cloud, Tagged, Upload};
 pub use coming::{Coming, GAP_BYTES_MAX, REQUEST_BYTES_MAX, spans};
 pub use lookups::Lookups;
-pub use object::{Object, ReadAt};
+pub use object::{Object, ReadAt, ReadFirst};
 pub use once::WriteOnceFolder;
 use remote::{Remote, Whole};
 pub use site::usual_delay;
@@ -180,13 +181,18 @@ impl Place {
 
     /// Opens the file for reads of parts of it, or gives `None` if there is none.
     pub fn open(&self) -> Result<Option<Object>, InputError> {
+        self.open_for(ReadFirst::Start)
+    }
+
+    /// The same for a reader that begins with this part.
+    pub fn open_for(&self, part: ReadFirst) -> Result<Option<Object>, InputError> {
         match self {
             Place::Path(path) => {
                 let blob = Directory::new(path.parent().unwrap_or(path)).open(&self.file_name())?;
                 Ok(blob.map(|blob| Object::local(self.clone(), blob)))
             }
             Place::Url(url) => Remote::to_read(url)
-                .and_then(|remote| Object::remote(self.clone(), remote))
+                .and_then(|remote| Object::remote(self.clone(), remote, part))
                 .map_err(|why| self.unreadable(why)),
         }
     }
@@ -196,7 +202,7 @@ impl Place {
         match self {
             Place::Path(_) => self.open(),
             Place::Url(_) if Lookups::find(self) == Some(None) => Ok(None),
-            Place::Url(url) => self.look_for(url, |remote| Object::remote(self.clone(), remote)),
+            Place::Url(url) => self.look_for(url, |remote| Object::remote(self.clone(), remote, ReadFirst::Start)),
         }
     }
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::ObjectMeta;
+use object_store::{GetRange, ObjectMeta};
 use seamline_io::{Blob, Fingerprint};
 use seamline_model::InputError;
 
@@ -17,7 +17,15 @@ use super::versionless::{check_size, is_versionless, outwait_date, with_version}
 use super::{Coming, Moment, Place, moment};
 
 /// So much of a far file is fetched when it is opened: all the headers of most COGs.
-const HEAD_BYTES: u64 = 64 << 10;
+const FIRST_BYTES: u64 = 64 << 10;
+
+/// Which part of a far file comes with the request that opens it.
+#[derive(Clone, Copy)]
+pub enum ReadFirst {
+    Start,
+    /// At least so many bytes, if the store can count from the end.
+    End(u64),
+}
 
 /// Fills a buffer from some position.
 pub type ReadAt<'a> = &'a dyn Fn(u64, &mut [u8]) -> Result<(), InputError>;
@@ -32,7 +40,9 @@ enum Body {
     Remote {
         remote: Remote,
         meta: ObjectMeta,
-        head: Bytes,
+        /// What came when it was opened, and where that lies.
+        first: Bytes,
+        offset: u64,
     },
     /// From a server that gives a file only whole, or names no version.
     Downloaded {
@@ -46,18 +56,18 @@ impl Object {
         Object { place, body: Body::Local(blob) }
     }
 
-    pub(super) fn remote(place: Place, remote: Remote) -> io::Result<Option<Object>> {
-        match Object::fetch(place.clone(), remote.clone())? {
+    pub(super) fn remote(place: Place, remote: Remote, part: ReadFirst) -> io::Result<Option<Object>> {
+        match Object::fetch(place.clone(), remote.clone(), part)? {
             Some(Object { body: Body::Remote { meta, .. } | Body::Downloaded { meta, .. }, .. })
                 if outwait_date(&meta) =>
             {
-                Object::fetch(place, remote)
+                Object::fetch(place, remote, part)
             }
             found => Ok(found),
         }
     }
 
-    fn fetch(place: Place, remote: Remote) -> io::Result<Option<Object>> {
+    fn fetch(place: Place, remote: Remote, part: ReadFirst) -> io::Result<Option<Object>> {
         let download = || -> io::Result<Body> {
             let ((mut copy, meta), mut hasher) = (remote.download()?, blake3::Hasher::new());
             if is_versionless(&meta) {
@@ -66,14 +76,22 @@ impl Object {
             }
             Ok(Body::Downloaded { copy, meta: with_version(meta, || hasher.finalize()) })
         };
-        let body = match remote.get_ranges(std::iter::once(0..HEAD_BYTES).collect()) {
-            Ok(mut parts) => {
-                let (head, meta) = parts.remove(0);
-                if is_versionless(&meta) && meta.size > head.len() as u64 {
+        // Not every web server understands such a range, and Azure is known not to.
+        let (range, is_of_end) = match part {
+            ReadFirst::End(bytes) if !remote.is_web_server() => (GetRange::Suffix(bytes.max(FIRST_BYTES)), true),
+            _ => (GetRange::Bounded(0..FIRST_BYTES), false),
+        };
+        let body = match remote.get_range(range) {
+            Ok((first, meta)) => {
+                if is_versionless(&meta) && meta.size > first.len() as u64 {
                     check_size(&meta).and_then(|()| download())?
                 } else {
-                    Body::Remote { remote, meta: with_version(meta, || blake3::hash(&head)), head }
+                    let offset = if is_of_end { meta.size.saturating_sub(first.len() as u64) } else { 0 };
+                    Body::Remote { remote, meta: with_version(meta, || blake3::hash(&first)), first, offset }
                 }
+            }
+            Err(error) if error.kind() == ErrorKind::Unsupported && is_of_end => {
+                return Object::fetch(place, remote, ReadFirst::Start);
             }
             Err(error) if error.kind() == ErrorKind::Unsupported => download()?,
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -151,7 +169,7 @@ impl Object {
 
     /// Begins the same. A file on this machine is read at once.
     pub fn start_reading(&self, ranges: &[Range<u64>]) -> Vec<Coming<Bytes>> {
-        let Body::Remote { remote, meta, head } = &self.body else {
+        let Body::Remote { remote, meta, first, offset } = &self.body else {
             return match self.read_all(ranges) {
                 Ok(parts) => parts.into_iter().map(|part| Coming::here(Ok(part))).collect(),
                 Err(error) => ranges.iter().map(|_| Coming::here(Err(error.clone()))).collect(),
@@ -160,7 +178,8 @@ impl Object {
         let at_hand = |range: &Range<u64>| match range {
             _ if !self.has(range) => Some(Err(self.cut_short())),
             _ if range.is_empty() => Some(Ok(Bytes::new())),
-            _ => (range.end <= head.len() as u64).then(|| Ok(head.slice(range.start as usize..range.end as usize))),
+            _ if range.start < *offset || range.end - offset > first.len() as u64 => None,
+            _ => Some(Ok(first.slice((range.start - offset) as usize..(range.end - offset) as usize))),
         };
         let far = Vec::from_iter(ranges.iter().filter(|range| at_hand(range).is_none()).cloned());
         let mut far = remote.start_reading(&self.place, Stamp::of_remote(meta), &far).into_iter();

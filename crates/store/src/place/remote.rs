@@ -3,13 +3,12 @@
 use std::fs::File;
 use std::future::ready;
 use std::io::{self, ErrorKind, Write};
-use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path as Key;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use seamline_io::PerProcess;
 use seamline_io::access;
 use seamline_io::pulse::Pulse;
@@ -156,16 +155,12 @@ impl Remote {
         }
     }
 
-    /// Each range, and the version of the file that it came from.
-    pub fn get_ranges(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<(Bytes, ObjectMeta)>> {
-        let get = |it: Remote, range: Range<u64>| async move {
-            let options = || GetOptions::new().with_range(Some(range.clone()));
-            let answer = Site::of(&it).hedged(|| it.store.get_opts(&it.key, options())).await?;
+    /// A part of the file, and the version that it came from.
+    pub fn get_range(&self, range: GetRange) -> io::Result<(Bytes, ObjectMeta)> {
+        self.run(|it| async move {
+            let answer = it.get_hedged(Some(range)).await?;
             let meta = answer.meta.clone();
             Ok((answer.bytes().await?, meta))
-        };
-        self.run(|it| {
-            stream::iter(ranges).map(move |range| get(it.clone(), range)).buffered(self.requests_max()).try_collect()
         })
     }
 

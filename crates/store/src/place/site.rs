@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use seamline_io::PerProcess;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::remote::Remote;
@@ -28,8 +28,12 @@ const AHEAD_MIB_PER_CORE: usize = 32;
 const AHEAD_MIB_MIN: usize = 256;
 const LARGE_MIB: u64 = 2;
 
-/// The usual delay is the median of so many answers.
-const DELAYS_KEPT: usize = 31;
+/// The usual delay and the usual pace are the medians of so many answers.
+const ANSWERS_KEPT: usize = 31;
+
+/// In bytes a second: the pace that is taken for usual before any is known, and the most that a body is held to.
+const PACE_AT_FIRST: u64 = 100_000;
+const PACE_MAX: u64 = 10_000_000;
 
 /// A read is late after so many times the usual delay, but never sooner than this.
 const LATE_FACTOR: u32 = 3;
@@ -38,6 +42,9 @@ const LATE_MIN: Duration = Duration::from_millis(300);
 /// So many answers earn one hedge, and so many hedges can be saved up. A store that is slow for all gets few more requests.
 const ANSWERS_FOR_A_HEDGE: u32 = 20;
 const HEDGES_SAVED_MAX: u32 = 32;
+
+/// A time without any answer earns one too, or else a job's last read could never be hedged.
+const LULL_FOR_A_HEDGE: Duration = Duration::from_secs(10);
 
 /// While it has had fewer answers than this, a process may hedge so many reads on credit. Nothing else is under way then.
 const FIRST_ANSWERS: u32 = 100;
@@ -53,11 +60,18 @@ pub(super) struct Site {
     answers: Mutex<Answers>,
 }
 
+/// The last few of some measurements, the newest last.
+#[derive(Default)]
+struct Recent<T>(VecDeque<T>);
+
 #[derive(Default)]
 struct Answers {
-    /// The newest last.
-    delays: VecDeque<Duration>,
+    delays: Recent<Duration>,
+    /// Those of long bodies, in bytes a second.
+    paces: Recent<u64>,
     last: Option<Instant>,
+    /// When the last answer came, or a lull last earned a hedge.
+    lull_began: Option<Instant>,
     /// Those that no hedge has been paid with.
     unspent: u32,
     /// Those that the hedges on credit have yet to be paid with.
@@ -70,7 +84,7 @@ pub fn usual_delay() -> Duration {
     const LATELY: Duration = Duration::from_secs(60);
     let delay = |site: &Arc<Site>| {
         let answers = site.answers.lock().unwrap();
-        answers.usual_delay().filter(|_| answers.last.is_some_and(|last| last.elapsed() < LATELY))
+        answers.delays.median().filter(|_| answers.last.is_some_and(|last| last.elapsed() < LATELY))
     };
     SITES.lock().unwrap().values().filter_map(delay).max().unwrap_or_default()
 }
@@ -81,19 +95,23 @@ impl Site {
         SITES.lock().unwrap().entry(remote.site.clone()).or_insert_with(new).clone()
     }
 
-    fn new(is_web_server: bool) -> Site {
+    pub fn new(is_web_server: bool) -> Site {
         let kind = usize::from(is_web_server);
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
         Site {
             turns: Turns::new(GETS_MAX[kind]),
             ahead: Semaphore::new(AHEAD_MAX[kind]),
             ahead_mib: Semaphore::new(AHEAD_MIB_MIN.max(AHEAD_MIB_PER_CORE * cores)),
-            answers: Mutex::default(),
+            answers: Answers { lull_began: Some(Instant::now()), ..Answers::default() }.into(),
         }
     }
 
     /// Waits until there is room for one more request that reads so many bytes ahead, or until a reader waits for this one.
-    pub async fn room_ahead(&self, bytes: u64, is_awaited: &Notify) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
+    pub async fn room_ahead(
+        &self,
+        bytes: u64,
+        awaited: impl Future<Output = ()>,
+    ) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
         let room = async {
             let mib = (bytes >> 20).min(AHEAD_MIB_MIN as u64);
             let for_bytes = if mib >= LARGE_MIB { self.ahead_mib.acquire_many(mib as u32).await.ok() } else { None };
@@ -102,7 +120,7 @@ impl Site {
         tokio::select! {
             biased;
             room = room => Some(room),
-            () = is_awaited.notified() => None,
+            () = awaited => None,
         }
     }
 
@@ -110,11 +128,11 @@ impl Site {
     pub async fn hedged<T, E, F: Future<Output = Result<T, E>>>(&self, read: impl Fn() -> F) -> Result<T, E> {
         let (began, mut first) = (Instant::now(), pin!(read()));
         let outcome = loop {
-            let usual = self.answers.lock().unwrap().usual_delay().unwrap_or_default();
+            let usual = self.answers.lock().unwrap().delays.median().unwrap_or_default();
             let late = LATE_MIN.max(usual * LATE_FACTOR);
             if let Ok(outcome) = timeout(late, &mut first).await {
                 break outcome;
-            } else if self.answers.lock().unwrap().pay_for_a_hedge() {
+            } else if self.pay_for_a_hedge() {
                 break tokio::select! {
                     biased;
                     outcome = &mut first => outcome,
@@ -125,15 +143,43 @@ impl Site {
         self.answers.lock().unwrap().note(began.elapsed());
         outcome
     }
+
+    /// Whether a request may be made a second time.
+    pub fn pay_for_a_hedge(&self) -> bool {
+        self.answers.lock().unwrap().pay_for_a_hedge()
+    }
+
+    /// Notes how long a long body has taken.
+    pub fn note_body(&self, bytes: u64, time: Duration) {
+        self.answers.lock().unwrap().paces.add(((bytes as f64 / time.as_secs_f64()) as u64).min(PACE_MAX));
+    }
+
+    /// The bytes a second that such a body usually brings.
+    pub fn usual_pace(&self) -> f64 {
+        self.answers.lock().unwrap().paces.median().unwrap_or(PACE_AT_FIRST) as f64
+    }
+}
+
+impl<T: Copy + Ord> Recent<T> {
+    fn add(&mut self, value: T) {
+        if self.0.len() == ANSWERS_KEPT {
+            self.0.pop_front();
+        }
+        self.0.push_back(value);
+    }
+
+    fn median(&self) -> Option<T> {
+        let mut values = Vec::from(self.0.clone());
+        let middle = values.len().checked_sub(1)? / 2;
+        Some(*values.select_nth_unstable(middle).1)
+    }
 }
 
 impl Answers {
     fn note(&mut self, delay: Duration) {
-        if self.delays.len() == DELAYS_KEPT {
-            self.delays.pop_front();
-        }
-        self.delays.push_back(delay);
+        self.delays.add(delay);
         self.last = Some(Instant::now());
+        self.lull_began = self.last;
         self.count = self.count.saturating_add(1);
         match self.owed {
             0 => self.unspent = (self.unspent + 1).min(HEDGES_SAVED_MAX * ANSWERS_FOR_A_HEDGE),
@@ -141,13 +187,11 @@ impl Answers {
         }
     }
 
-    fn usual_delay(&self) -> Option<Duration> {
-        let mut delays = Vec::from(self.delays.clone());
-        let middle = delays.len().checked_sub(1)? / 2;
-        Some(*delays.select_nth_unstable(middle).1)
-    }
-
     fn pay_for_a_hedge(&mut self) -> bool {
+        if self.lull_began.is_some_and(|began| began.elapsed() >= LULL_FOR_A_HEDGE) {
+            self.lull_began = Some(Instant::now());
+            return true;
+        }
         let lacking = ANSWERS_FOR_A_HEDGE.saturating_sub(self.unspent);
         let credit = if (1..FIRST_ANSWERS).contains(&self.count) { HEDGES_ON_CREDIT * ANSWERS_FOR_A_HEDGE } else { 0 };
         let is_paid = lacking == 0 || self.owed + lacking <= credit;
@@ -163,6 +207,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures_util::FutureExt;
+    use tokio::sync::Notify;
 
     use super::*;
 
@@ -185,7 +230,7 @@ mod tests {
     async fn large_requests_wait_for_those_ahead_of_them_unless_a_reader_waits() {
         const LARGE_BYTES: u64 = 32 << 20;
         let (site, nobody, reader) = (Site::new(false), Notify::new(), Notify::new());
-        let enter = |bytes, is_awaited| site.room_ahead(bytes, is_awaited).now_or_never();
+        let enter = |bytes, is_awaited: &Notify| site.room_ahead(bytes, is_awaited.notified()).now_or_never();
         let most = site.ahead_mib.available_permits() / 32;
         let mut under_way = Vec::from_iter(std::iter::from_fn(|| enter(LARGE_BYTES, &nobody)));
         assert_eq!(under_way.len(), most.min(AHEAD_MAX[0]));

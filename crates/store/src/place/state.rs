@@ -60,8 +60,8 @@ impl StateFolder {
     /// Part of an object, unless there is none or it is too short.
     pub fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let remote = self.remote(name)?;
-        match remote.get_ranges(vec![range.clone()]) {
-            Ok(mut parts) => Ok(parts.pop().filter(|(_, object)| object.size >= range.end).map(|(bytes, _)| bytes)),
+        match remote.get_range(range.clone().into()) {
+            Ok((bytes, object)) => Ok((object.size >= range.end).then_some(bytes)),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) if error.kind() == ErrorKind::Unsupported => match head(&remote)? {
                 Some(object) if object.size >= range.end => Err(error),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
 use seamline_io::pulse::ReadingLock;
 use seamline_model::InputError;
-use seamline_store::{Object, Place};
+use seamline_store::{Object, Place, ReadFirst};
 use serde_json::{Value, json};
 use zarrs::array::Array;
 
@@ -145,10 +145,13 @@ impl Shards {
         let slot = manifest::recent(&self.open, indices.to_vec(), most);
         let _alone = slot.opening.lock();
         if slot.shard.get().is_none() {
-            let Some(object) = store.open(self.files.chunk_key(indices).as_str())? else { return Ok(None) };
-            let damaged = || object.place.invalid("the index of this shard is damaged; write the array again");
             let entries = self.chunks() * ENTRY_BYTES;
             let bytes = entries + if self.has_checksum { CHECKSUM_BYTES } else { 0 };
+            // A larger index is fetched only once its memory has been reserved.
+            let comes_first = !self.index_is_first && bytes <= INDEXES_BYTES_MAX / OPEN_MAX as u64 + CHECKSUM_BYTES;
+            let part = if comes_first { ReadFirst::End(bytes) } else { ReadFirst::Start };
+            let Some(object) = store.open(self.files.chunk_key(indices).as_str(), part)? else { return Ok(None) };
+            let damaged = || object.place.invalid("the index of this shard is damaged; write the array again");
             let last = object.size().checked_sub(bytes).ok_or_else(damaged)?;
             let (start, _reservation) =
                 (if self.index_is_first { 0 } else { last }, memory::reserve(bytes + bytes / 4, &object.place)?);

@@ -243,6 +243,10 @@ impl<D: Decoder> Stored for Blocks<D> {
         self.block_store.in_raster(block)
     }
 
+    fn blocks(&self, rect: Rect) -> Vec<Rect> {
+        self.decoder.layout().blocks(rect).collect()
+    }
+
     fn layers(&self) -> u64 {
         self.block_store.layers()
     }
@@ -296,10 +300,13 @@ impl<D: Decoder> Blocks<D> {
         let due =
             Vec::from_iter(self.decoder.layout().blocks(rect).filter(|&it| !is_in_frame(it) && self.is_missing(it)));
         if !due.is_empty() {
-            let block_store = self.block_store.detached();
-            let file = Blocks { place: self.place.clone(), block_store, decoder: self.decoder.clone() };
-            planner::announce(Arc::new(file), &due, self.decoder.usual_packed_bytes());
+            planner::announce(self.for_the_planner(), &due, self.decoder.usual_packed_bytes());
         }
+    }
+
+    fn for_the_planner(&self) -> Arc<dyn Stored> {
+        let block_store = self.block_store.detached();
+        Arc::new(Blocks { place: self.place.clone(), block_store, decoder: self.decoder.clone() })
     }
 
     /// Decodes a block, and keeps it as `[height][width][bands]`. A little at a time, so that it is never held twice.
@@ -337,6 +344,9 @@ impl<D: Decoder> Blocks<D> {
     pub fn expect(&self, rect: Rect) {
         if ahead::is_foreseeing() {
             return if !self.is_near() {
+                if self.is_cached() {
+                    planner::offer(self.key(rect), || self.for_the_planner());
+                }
                 self.block_store.foresee(rect)
             };
         } else if self.is_cached() || !self.is_near() {

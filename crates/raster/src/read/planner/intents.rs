@@ -1,7 +1,7 @@
 //! Which pixels a node means to read, long before it is time to fetch them.
 //!
-//! That is all that the planner knows of tiles. It opens no file and fetches nothing for an intent, but asks whether the
-//! neighbours of a block that is due lie in one.
+//! That is all that the planner knows of tiles. It asks whether the neighbours of a block that is due lie in an intent, and
+//! its [scout](super::scout) goes through the nearest. No file of a mosaic is opened for one.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -36,6 +36,9 @@ pub(super) struct Intents {
     distances: BTreeMap<u64, Range<u64>>,
     /// The distance of the last that has become due.
     front: u64,
+    has_begun: bool,
+    /// The rectangles of those that are not due, as far as the scout has not been through them.
+    unscouted: BTreeMap<u64, Vec<Rect>>,
     /// The blocks that have been read, each with the last intent of that time. That and the earlier ones are served.
     served: BTreeMap<Key, u64>,
     served_in_order: VecDeque<(u64, Key)>,
@@ -75,6 +78,7 @@ impl Intents {
         cells_of(rect).for_each(|[row, column]| self.cells.entry([row, column, number]).or_default().push(rect));
         let end = self.end();
         self.distances.entry(number).or_insert(end..end).end += rect.area() as u64;
+        self.unscouted.entry(number).or_default().push(rect);
     }
 
     /// The distance at which the last one ends. Those that were withdrawn from behind it do not count.
@@ -84,16 +88,31 @@ impl Intents {
 
     pub fn note_due(&mut self, number: u64) {
         self.front = self.distances.get(&number).map_or(self.front, |distance| distance.start);
+        self.has_begun = true;
+        self.unscouted.remove(&number);
     }
 
-    /// The pixels of all that are not due yet.
-    pub fn pixels_ahead(&self) -> u64 {
-        self.end() - self.front
+    /// The pixels beyond those that are due which will surely be read here. On a cluster, the upper half of what is left
+    /// may yet go to another node.
+    pub fn sure_pixels(&self) -> u64 {
+        if seamline_io::access::memory_bytes().is_some() { (self.end() - self.front) / 2 } else { u64::MAX }
+    }
+
+    /// The next that the scout may go through. It stays so far back that its runs can be long.
+    pub fn next_to_scout(&self) -> Option<u64> {
+        let &number = self.unscouted.keys().next().filter(|_| self.has_begun)?;
+        (self.distances[&number].start.saturating_sub(self.front) <= self.sure_pixels() / 2).then_some(number)
+    }
+
+    /// The rectangles of that one.
+    pub fn take_to_scout(&mut self, number: u64) -> Vec<Rect> {
+        self.unscouted.remove(&number).unwrap_or_default()
     }
 
     pub fn remove(&mut self, number: u64, rect: Rect) {
         cells_of(rect).for_each(|[row, column]| drop(self.cells.remove(&[row, column, number])));
         self.distances.remove(&number);
+        self.unscouted.remove(&number);
         let oldest = self.distances.keys().next().copied().unwrap_or(u64::MAX);
         while let Some(&(last, key)) = self.served_in_order.front().filter(|&&(last, _)| last < oldest) {
             self.served_in_order.pop_front();

@@ -6,7 +6,7 @@
 //!
 //! Blocks that are due are fetched in the order in which they were announced. Each brings along a [run](runs) of the blocks
 //! that are stored beside it and that some [intent](intents) wants. A request takes no thread: the planner keeps its handle,
-//! and the block's reader waits on that.
+//! and the block's reader waits on that. While no block that is due waits to be begun, the [scout] begins those of later tiles.
 //!
 //! What limits it is bytes: those that are on their way or wait for their readers may fill a part of the
 //! [cache](crate::cache). A huge job always has that part full. So the first blocks of a raster that is opened beside it go
@@ -15,6 +15,7 @@
 mod chunks;
 mod intents;
 mod runs;
+mod scout;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Condvar, MutexGuard};
@@ -32,6 +33,8 @@ pub use intents::Intent;
 use intents::Intents;
 pub(super) use intents::foresee;
 use runs::Located;
+use scout::Scout;
+pub(super) use scout::offer;
 
 /// Each thread takes fresh memory, and most files on a disk are in the system's cache. So at first only so many of those
 /// are read at once, and one more whenever a reader has had to wait.
@@ -77,6 +80,9 @@ pub(super) trait Stored: Send + Sync {
     /// The pixels of the whole raster that a block shows, if any.
     fn in_raster(&self, block: Rect) -> Option<Rect>;
 
+    /// The blocks that touch some of its pixels.
+    fn blocks(&self, rect: Rect) -> Vec<Rect>;
+
     /// The files that are read for each of those pixels.
     fn layers(&self) -> u64;
 
@@ -96,7 +102,7 @@ pub(super) trait Stored: Send + Sync {
 /// The parts of the cache that the planner may fill.
 #[derive(Clone, Copy)]
 struct Budget {
-    /// No block is begun while those that are due take this.
+    /// No block is begun while those that are due or scouted take this.
     due: u64,
     /// For the blocks that runs bring before they are due.
     early: u64,
@@ -113,7 +119,7 @@ struct Queue {
     rasters: BTreeMap<u64, Raster>,
     /// Numbers hints, intents and entries.
     clock: u64,
-    /// The bytes of all entries, and of those that are not due.
+    /// The bytes of all entries, and of those that are early.
     held_bytes: u64,
     early_bytes: u64,
     /// Those of the blocks that readers have taken since it last had no raster.
@@ -123,12 +129,15 @@ struct Queue {
     near_at_once: usize,
     /// A thread that has been called and has not come yet holds a copy. It will call the next.
     call: Arc<()>,
+    scout: Scout,
 }
 
 #[derive(Default)]
 struct Raster {
     hints: u64,
     intents: Intents,
+    /// What the scout may fetch of it, each with the meter of the work that has offered it.
+    offered: BTreeMap<u64, (Arc<dyn Stored>, Arc<Meter>)>,
 }
 
 struct Entry {
@@ -136,6 +145,8 @@ struct Entry {
     id: u64,
     /// The number and the time of its hint, if it is due.
     due: Option<(u64, Instant)>,
+    /// Whether the scout has come to it.
+    is_scouted: bool,
     /// Its pixels in the raster, and the first intent that has any of them.
     tie: Option<(Rect, u64)>,
     bytes: u64,
@@ -154,6 +165,13 @@ enum Phase {
     Locating,
     Starting(Pulse),
     Started(Started),
+}
+
+impl Entry {
+    /// Whether it is here only because a run has brought it along.
+    fn is_early(&self) -> bool {
+        self.due.is_none() && !self.is_scouted
+    }
 }
 
 impl Budget {
@@ -215,7 +233,11 @@ pub(super) fn take(key: Key) -> Option<Packed> {
         _ => Vec::new(),
     };
     go_on(queue);
-    if let Phase::Started(started) = phase { started.wait().ok() } else { None }
+    let Phase::Started(started) = phase else { return None };
+    let began = Instant::now();
+    let packed = started.wait().ok();
+    scout::note_wait(began.elapsed(), bytes);
+    packed
 }
 
 /// Whether a tile will soon want a block, and it has been asked for.
@@ -237,9 +259,10 @@ pub(super) fn fetch(file: &dyn Stored, block: Rect) -> Result<Packed, InputError
 /// Drops the blocks of a raster that is closed.
 pub(super) fn forget(raster: u64) {
     let mut queue = queue();
-    queue.rasters.remove(&raster);
+    let _closed = queue.rasters.remove(&raster);
     if queue.rasters.is_empty() {
         queue.taken_bytes = 0;
+        queue.scout.rest();
     }
     let own = queue.blocks.range((raster, 0, [0; 2])..(raster + 1, 0, [0; 2]));
     let keys: Vec<_> = own.map(|(&key, _)| key).collect();
@@ -291,6 +314,8 @@ fn go_on(queue: MutexGuard<Queue>) {
             drop(call);
             while begin_next().is_some() {}
         });
+    } else {
+        scout::send_out(queue);
     }
 }
 
@@ -298,7 +323,7 @@ fn begin_next() -> Option<()> {
     let mut queue = Some(queue()).filter(|queue| queue.may_begin_next())?;
     let (hint, key) = queue.waiting.first_key_value().map(|(&hint, &key)| (hint, key))?;
     let entry = queue.remove(key)?;
-    let meter = entry.meter.clone();
+    let (id, meter) = (entry.id, entry.meter.clone());
     let Phase::Waiting { file, block, expected_bytes } = entry.phase else {
         unreachable!("only those that wait are in line")
     };
@@ -307,21 +332,25 @@ fn begin_next() -> Option<()> {
     go_on(queue);
 
     let signs = if hint < FIRST_ORDINARY_HINT { Pulse::metered(meter) } else { Pulse::of_work_ahead(meter) };
+    begin(&*file, block, id, signs);
+    self::queue().reading_near -= usize::from(file.is_near());
+    Some(())
+}
+
+/// Starts a block whose entry has this id and is being located, and with it a run.
+fn begin(file: &dyn Stored, block: Rect, id: u64, signs: Pulse) {
     // Its reader may have begun on it since the hint. If it cannot be located, that reader will see why.
-    let run = file.is_missing(block).then(|| signs.during(|| run_around(&*file, block)).ok()).flatten();
+    let run = file.is_missing(block).then(|| signs.during(|| run_around(file, block)).ok()).flatten();
     let run = run.filter(|run| bytes_of(&run[0].chunks) > 0);
-    let mut queue = self::queue();
-    let is_still_ours =
-        matches!(queue.blocks.get(&key), Some(Entry { id, phase: Phase::Locating, .. }) if *id == entry.id);
+    let (key, mut queue) = (file.key(block), queue());
+    let is_still_ours = queue.blocks.get(&key).is_some_and(|it| it.id == id && matches!(it.phase, Phase::Locating));
     match run {
-        Some(run) if is_still_ours => drop(start(queue, &*file, None, run.into_iter(), signs)),
+        Some(run) if is_still_ours => drop(start(queue, file, None, run.into_iter(), signs)),
         _ => {
             let _dropped = is_still_ours.then(|| queue.remove(key));
             go_on(queue);
         }
     }
-    self::queue().reading_near -= usize::from(file.is_near());
-    Some(())
 }
 
 fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError> {
@@ -335,10 +364,8 @@ fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError
     let share = if file.layers() > 1 { early / file.layers() } else { u64::MAX };
     let limits =
         [budget.all.saturating_sub(held.held_bytes).min(share), REACH * early.saturating_sub(held.early_bytes)];
-    let ahead = held.rasters.get(&file.key(block).0).map_or(0, |raster| raster.intents.pixels_ahead());
+    let sure_pixels = held.rasters.get(&file.key(block).0).map_or(0, |raster| raster.intents.sure_pixels());
     drop(held);
-    // On a cluster, the upper half of what is left may yet go to another node.
-    let sure_pixels = if seamline_io::access::memory_bytes().is_some() { ahead / 2 } else { u64::MAX };
     Ok(runs::around(file, first, limits, sure_pixels, |block| queue().distance_to(file, block)))
 }
 
@@ -419,6 +446,7 @@ impl Queue {
             reading_near: 0,
             near_at_once: NEAR_AT_ONCE_AT_FIRST,
             call: Arc::default(),
+            scout: Scout::default(),
         }
     }
 
@@ -466,7 +494,7 @@ impl Queue {
 
     fn new_entry(&mut self, file: &dyn Stored, block: Rect, phase: Phase) -> Entry {
         let tie = file.in_raster(block).and_then(|rect| self.tie(file.key(block).0, rect));
-        Entry { id: self.tick(), due: None, tie, bytes: 0, phase, meter: Pulse::current().meter() }
+        Entry { id: self.tick(), due: None, is_scouted: false, tie, bytes: 0, phase, meter: Pulse::current().meter() }
     }
 
     fn insert(&mut self, key: Key, entry: Entry) {
@@ -475,7 +503,7 @@ impl Queue {
         }
         self.tied.extend(entry.tie.map(|(_, intent)| (intent, key)));
         self.held_bytes += entry.bytes;
-        self.early_bytes += if entry.due.is_none() { entry.bytes } else { 0 };
+        self.early_bytes += if entry.is_early() { entry.bytes } else { 0 };
         assert!(self.blocks.insert(key, entry).is_none(), "a block has two entries");
     }
 
@@ -485,7 +513,7 @@ impl Queue {
         entry.due.inspect(|(hint, _)| _ = self.waiting.remove(hint));
         entry.tie.inspect(|&(_, intent)| _ = self.tied.remove(&(intent, key)));
         self.held_bytes -= entry.bytes;
-        self.early_bytes -= if entry.due.is_none() { entry.bytes } else { 0 };
+        self.early_bytes -= if entry.is_early() { entry.bytes } else { 0 };
         Some(entry)
     }
 
@@ -510,8 +538,16 @@ mod tests {
 
     const BLOCK_BYTES: u64 = 40 << 10;
 
-    /// A row of blocks of one pixel, each of which repeats its number.
-    struct Row(Arc<Object>);
+    /// A raster that is a row of blocks of one pixel, each of which repeats its number.
+    #[derive(Clone)]
+    struct Row(u64, Arc<Object>);
+
+    impl Row {
+        fn new(raster: u64, file: &tempfile::NamedTempFile) -> Row {
+            std::fs::write(file, Vec::from_iter((0..11 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
+            Row(raster, Place::Path(file.path().into()).open().unwrap().unwrap().into())
+        }
+    }
 
     fn block(left: u64) -> Rect {
         Rect { top: 0, left, height: 1, width: 1 }
@@ -519,11 +555,15 @@ mod tests {
 
     impl Stored for Row {
         fn key(&self, block: Rect) -> Key {
-            (u64::MAX - 1, 0, [0, block.left])
+            (self.0, 0, [0, block.left])
         }
 
         fn in_raster(&self, block: Rect) -> Option<Rect> {
             Some(block)
+        }
+
+        fn blocks(&self, rect: Rect) -> Vec<Rect> {
+            (rect.left..rect.right()).map(block).collect()
         }
 
         fn layers(&self) -> u64 {
@@ -535,7 +575,7 @@ mod tests {
         }
 
         fn locate(&self, Rect { left, .. }: Rect) -> Result<Vec<Chunk>, InputError> {
-            Ok(vec![Chunk::Part(self.0.clone(), left * BLOCK_BYTES..(left + 1) * BLOCK_BYTES)])
+            Ok(vec![Chunk::Part(self.1.clone(), left * BLOCK_BYTES..(left + 1) * BLOCK_BYTES)])
         }
 
         fn stored_beside(&self, Rect { left, .. }: Rect, is_forward: bool) -> Option<Rect> {
@@ -550,8 +590,7 @@ mod tests {
     #[test]
     fn a_block_brings_the_neighbours_that_tiles_still_mean_to_read() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, Vec::from_iter((0..11 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
-        let row = Row(Place::Path(file.path().into()).open().unwrap().unwrap().into());
+        let row = Row::new(u64::MAX - 1, &file);
         let first_byte = |packed: Packed| packed[0].as_ref().unwrap()[0];
         let taken = |left| take(row.key(block(left))).map(first_byte);
         let intent = |left| Some(Intent::new(|| foresee(row.key(block(left)).0, block(left))));
@@ -563,6 +602,27 @@ mod tests {
         // 0 had been read, and the tile of 4 has gone. The run steps over 6, but 8 and 9 together end it.
         let expected = [None, Some(1), Some(3), None, Some(5), None, Some(7), None, None, None];
         assert_eq!([0, 1, 3, 4, 5, 6, 7, 8, 9, 10].map(taken), expected);
+    }
+
+    #[test]
+    fn once_a_block_has_been_late_those_of_later_tiles_are_fetched_before_they_are_due() {
+        let (file, _room) = (tempfile::NamedTempFile::new().unwrap(), cache::Reader::new(1 << 30));
+        let row = Row::new(u64::MAX - 2, &file);
+        let key = |left| row.key(block(left));
+        offer(key(0), || Arc::new(row.clone()));
+        // They lie too far apart for a run.
+        let mut intents = [0, 3, 6, 9].map(|left| Some(Intent::new(|| foresee(row.0, block(left)))));
+        intents[0].as_ref().unwrap().note_due();
+        scout::note_wait(Duration::from_secs(1), 1 << 30);
+        let began = Instant::now();
+        while !queue().blocks.get(&key(9)).is_some_and(|entry| matches!(entry.phase, Phase::Started(_))) {
+            assert!(began.elapsed() < Duration::from_secs(300), "the scout does not come");
+            go_on(queue());
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        intents[2] = None;
+        let taken = |left| take(key(left)).map(|packed| packed[0].as_ref().unwrap()[0]);
+        assert_eq!([0, 3, 4, 6, 9].map(taken), [None, Some(3), None, None, Some(9)]);
     }
 
     #[test]

@@ -75,7 +75,9 @@ impl Raster {
         tallies: &mut [&mut dyn Tally],
     ) -> Result<bool, InputError> {
         let (extent, bands) = (self.header.extent(), self.header.bands);
-        let rows = (STRIPE_BYTES / (TILE_SIDE * bands * size_of::<f32>())).max(1);
+        // A row of a mosaic may cross more blocks than the cache holds, and then each read decodes them all again.
+        let spare = if self.version.is_mosaic { (self.reading_bytes / 4).min(memory::allowance() / 16) } else { 0 };
+        let rows = (STRIPE_BYTES.max(spare as usize) / (TILE_SIDE * bands * size_of::<f32>())).clamp(1, TILE_SIDE);
         let _reservation = self.reserve_for_sample(rows * TILE_SIDE)?;
         tallies.iter_mut().for_each(|tally| tally.note_scale(image.source.scales[bands - 1]));
         let window = window.and_then(|it| it.intersection(extent));

@@ -3,6 +3,7 @@
 //! In a *stack*, each band comes from one file. In an *overlap*, each file has all the bands. Both give what
 //! [`Mosaic::paint`] would.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use seamline_model::{InputError, Pixels, Rect};
@@ -12,6 +13,9 @@ use super::plan::{Alpha, Piece};
 use super::{Mosaic, checks_at_once};
 use crate::read::{BandSink, Bytes, Source};
 use crate::{rects, side_by_side};
+
+/// So many tiny files in a store are opened at a time.
+const OPENED_TOGETHER: usize = 64;
 
 /// Values that are laid over one another, pixel by pixel.
 pub(super) trait Layer: Default {
@@ -100,6 +104,18 @@ impl Mosaic {
         Ok(true)
     }
 
+    /// The file of each piece that is tiny and lies in a store, where opening it is all that it takes to fetch it. If that
+    /// fails, its reader will see why.
+    fn open_tiny_files(&self, pieces: &[Arc<Piece>]) -> Vec<Option<Arc<Source>>> {
+        let is_tiny_and_far = |piece: &Piece| piece.is_tiny() && matches!(piece.place, Place::Url(_));
+        let closed = pieces.iter().filter(|piece| is_tiny_and_far(piece) && self.opened(piece).is_none()).count();
+        let threads = closed.clamp(1, checks_at_once(pieces.first().map(|piece| &piece.place)));
+        let Ok(files) = side_by_side(pieces, threads, |piece| {
+            Ok::<_, Infallible>(is_tiny_and_far(piece).then(|| self.file(piece).ok()).flatten())
+        });
+        files
+    }
+
     /// Reads `rect`, if these pieces are an overlap. A lower one is read only where those above have holes or
     /// [blanks](super::blanks). The mosaic's own nodata value is left to the caller, and so is what the holes hold.
     pub(super) fn read_overlap<L: Layer>(
@@ -114,13 +130,18 @@ impl Mosaic {
         }
         let (mut is_open, mut lower, mut is_begun) = (vec![true; rect.area()], L::default(), false);
         let is_blank = |pixel: &[L::Value]| self.blank.is_some_and(|blank| blank.is(pixel));
+        let mut opened = Vec::new();
         for (depth, piece) in touching.iter().enumerate().rev() {
+            if opened.is_empty() {
+                opened = self.open_tiny_files(&touching[(depth + 1).saturating_sub(OPENED_TOGETHER)..=depth]);
+            }
+            let file = opened.pop().flatten();
             let rows = |part: Rect| (part.top..part.bottom()).map(move |y| rects::index(rect, y, part.left));
             let has_gaps = |part: Rect| rows(part).any(|first| is_open[first..][..part.width].contains(&true));
             if !piece.rect.intersection(rect).is_some_and(has_gaps) {
                 continue;
             }
-            let file = self.file(piece)?;
+            let file = file.map_or_else(|| self.file(piece), Ok)?;
             let Some(part) = piece.shown(&file, rect) else { continue };
             let is_on_top = !is_begun && part == rect;
             let own = if is_on_top { &mut *into } else { &mut lower };

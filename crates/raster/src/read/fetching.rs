@@ -1,9 +1,10 @@
 //! How many requests a raster in a store will take, and how much memory helps to make them fewer.
 
+use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use super::Raster;
 use super::blocks::{CACHED_SIDE_MAX, TILE_SIDE};
+use super::{Raster, Source};
 
 /// The memory in which runs may wait, and the same if a block takes so many requests. Those fall only with its root.
 const RUNS_BYTES: u64 = 2 << 30;
@@ -16,6 +17,9 @@ const KNOWN_BLOCKS: f64 = 4096.0;
 
 /// A request has up to 32 MiB, and to receive and keep those costs about as much as the request.
 const STRIPS_BYTES_PER_REQUEST: f64 = (16 << 20) as f64;
+
+/// In squares, half of a file's decoded strips wait in the scratch space. Most machines have room for that up to this size.
+const STRIPS_IN_SQUARES_BYTES_MAX: u64 = 8 << 30;
 
 /// How a raster in a store is cut into objects.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +43,7 @@ pub(crate) struct Row {
     pub blocks: u64,
 }
 
-/// Why a raster in a store is far cheaper to read in rows than in squares.
+/// Why a raster is far cheaper to read in rows than in squares.
 #[derive(Clone, Copy, Debug)]
 pub enum StoredRows {
     /// A tile cannot be had without the whole width of its file.
@@ -57,6 +61,16 @@ pub enum StoredRows {
 impl Fetching {
     fn requests_for_a_block(self) -> u32 {
         self.objects.saturating_mul(self.ranges)
+    }
+}
+
+impl Source {
+    /// Whether it is one file on a disk whose strips must be decoded, and are too many to be read in squares.
+    pub(super) fn has_many_strips(&self, place: &Place) -> bool {
+        let (extent, Some(element)) = (self.header.extent(), self.values.element()) else { return false };
+        let decoded_bytes = (extent.area() as u64).saturating_mul((self.header.bands * element.size()) as u64);
+        let has_long_blocks = self.block_pixels == 0 && self.reading_bytes > 0;
+        matches!(place, Place::Path(_)) && has_long_blocks && decoded_bytes > STRIPS_IN_SQUARES_BYTES_MAX
     }
 }
 
@@ -86,6 +100,9 @@ impl Raster {
 
     /// `None` if squares suit it, or if it is resampled, since its rows are then not the map's.
     pub fn stored_rows(&self) -> Option<StoredRows> {
+        if self.has_many_strips {
+            return Some(StoredRows::Strips { file_width: self.header.width });
+        }
         let fetching = self.fetching?;
         let Row { width: file_width, blocks } = fetching.row?;
         if blocks == 1 && file_width > CACHED_SIDE_MAX as u64 {

@@ -12,7 +12,7 @@
 //! Nor can it fail a job. Its [limit](Limit) is found anew all the time, from what the node can spare and what is free
 //! just then, so it shrinks as anybody else fills the disk. A reader that is refused room does without.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -39,6 +39,8 @@ const UNTOUCHED_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const SEGMENTS: u64 = 16;
 const LONG_TERM_PART: u64 = 3;
+/// A block is *huge* if the space holds fewer than so many like it.
+const HUGE_BLOCKS: u64 = 8;
 
 /// The least room that a block takes, which bounds how many blocks there are to keep track of.
 const ROOM_BYTES_MIN: usize = 256 << 10;
@@ -61,6 +63,7 @@ pub(crate) struct BlockStore {
     /// The planner's own copies have none, or they would keep the raster open.
     _open: Option<Arc<Number>>,
     owner: Arc<Owner>,
+    room_at_first: Arc<OnceLock<u64>>,
     part: u64,
     /// `None` if the file is the whole raster.
     placement: Option<Placement>,
@@ -117,6 +120,8 @@ struct Scratch {
     room_bytes_min: usize,
     slots: HashMap<Key, Slot>,
     segments: VecDeque<Segment>,
+    /// The huge blocks that were let in when they last asked.
+    huge: HashSet<Key>,
 }
 
 /// For how long a block will probably be wanted.
@@ -146,7 +151,13 @@ impl BlockStore {
         *shared = Arc::downgrade(&scratch);
         let raster = RASTERS.fetch_add(1, Ordering::Relaxed);
         let _open = Some(Number(raster).into());
-        BlockStore { scratch, raster, _open, owner: Owner::new().into(), part: 0, placement: None }
+        let (owner, room_at_first) = (Owner::new().into(), Arc::default());
+        BlockStore { scratch, raster, _open, owner, room_at_first, part: 0, placement: None }
+    }
+
+    /// This file's part of the limit as it was when its raster first asked. Blocks are cut by it, so it never changes.
+    pub(super) fn room_at_first(&self) -> u64 {
+        self.room_at_first.get_or_init(|| limit_of(&self.scratch)) / self.layers()
     }
 
     /// That of one file of a mosaic.
@@ -452,6 +463,7 @@ impl Scratch {
             room_bytes_min: ROOM_BYTES_MIN,
             slots: HashMap::new(),
             segments: VecDeque::new(),
+            huge: HashSet::new(),
         }
     }
 
@@ -472,6 +484,11 @@ impl Scratch {
 
     fn reserve(&mut self, (key, term): (Key, Term), own_bytes: usize, limit: u64) -> Option<ScratchBlock> {
         let bytes = stored_bytes(own_bytes).max(self.room_bytes_min) as u64;
+        // A tile's huge blocks could push each other out for each of its rows. So one that is back tries the memory next.
+        if term == Term::Short && bytes > limit / HUGE_BLOCKS && !self.huge.insert(key) {
+            self.huge.remove(&key);
+            return None;
+        }
         self.shrink_to(limit.checked_sub(bytes)?);
         let process = std::process::id();
         let newest = self.segments.iter().rfind(|segment| segment.term == term);

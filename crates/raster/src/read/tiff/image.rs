@@ -1,4 +1,5 @@
-//! One image of a TIFF file, a block at a time. A block is a tile or a few strips, with all their bands.
+//! One image of a TIFF file, a block at a time. A block is a tile, a few strips or a [slice](slices) of those, with
+//! all their bands.
 //!
 //! The library can read any window, but with several copies. So for the lossless compressions we call the decompressors
 //! ourselves. JPEG, WebP, LERC and packed bits go its way, from the chunks that the planner has fetched.
@@ -14,10 +15,11 @@ use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
 use tiff_reader::{ByteOrder, Ifd, TiffFile, filters};
 
 use super::tables::Table;
-use super::{Tiff, explain, lzw, predictor};
+use super::{Tiff, explain, lzw, predictor, slices};
 use crate::read::blocks::{Chunk, Decoded, Decoder, Layout, Packed};
 use crate::read::fetching::{Fetching, Row};
 use crate::read::pool::with_pool;
+use crate::read::scratch::BlockStore;
 use crate::read::stamps::{self, Stamped};
 use crate::rects;
 
@@ -131,6 +133,36 @@ impl TiffImage {
         Ok(image)
     }
 
+    /// The same with blocks that a file's part of the scratch space can keep.
+    pub fn sliced_for(mut self, block_store: &BlockStore) -> TiffImage {
+        if self.is_plain
+            && !self.is_in_place
+            && self.across() == 1
+            && let Some(width) = slices::width(self.layout, self.has_bare_rows(), || block_store.room_at_first())
+        {
+            self.layout.block.1 = width;
+        }
+        self
+    }
+
+    fn is_sliced(&self) -> bool {
+        self.layout.block.1 < self.chunk.1
+    }
+
+    /// Whether each chunk is one row without compression, so that any of its columns can be fetched alone.
+    fn has_bare_rows(&self) -> bool {
+        self.compression == Some(Compression::None) && self.chunk.0 == 1
+    }
+
+    /// The bytes of a pixel in one chunk.
+    fn chunk_pixel_bytes(&self) -> usize {
+        self.layout.pixel_bytes() / self.planes
+    }
+
+    fn damaged(&self) -> InputError {
+        self.object.place.invalid("a tile or a strip of it is damaged; write it again")
+    }
+
     fn lies_as_it_is_read(&self, chunks: &[Range<u64>]) -> bool {
         let is_native = (self.file.byte_order() == ByteOrder::LittleEndian) == cfg!(target_endian = "little");
         let (row_bytes, across) = (self.chunk.1 * self.layout.pixel_bytes(), self.across());
@@ -194,10 +226,10 @@ impl TiffImage {
         Ok(())
     }
 
-    /// Appends the first `rows` rows of a chunk.
-    fn unpack(&self, packed: &[u8], rows: usize, values: &mut Vec<u8>) -> Result<(), InputError> {
+    /// Appends the first `rows` rows of a chunk, of which `width` columns were fetched.
+    fn unpack(&self, packed: &[u8], (rows, width): (usize, usize), values: &mut Vec<u8>) -> Result<(), InputError> {
         let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
-        let (start, row_bytes) = (values.len(), self.chunk.1 * samples * self.layout.element.size());
+        let (start, row_bytes) = (values.len(), width * self.chunk_pixel_bytes());
         if packed.is_empty() {
             let row = self.fill_value.repeat(row_bytes / self.fill_value.len());
             (0..rows).for_each(|_| values.extend_from_slice(&row));
@@ -205,7 +237,7 @@ impl TiffImage {
         }
         self.decompress(packed, self.chunk.0 * row_bytes, values)?;
         if !(rows * row_bytes..=self.chunk.0 * row_bytes).contains(&(values.len() - start)) {
-            return Err(place.invalid("a tile or a strip of it is damaged; write it again"));
+            return Err(self.damaged());
         }
         values.truncate(start + rows * row_bytes);
         predictor::undo(&mut values[start..], row_bytes, samples, self.stored, self.file.byte_order())
@@ -217,17 +249,38 @@ impl TiffImage {
         (0..self.planes).flat_map(move |plane| (rect.top..rect.bottom()).step_by(self.chunk.0).map(move |y| (plane, y)))
     }
 
-    /// Where those chunks are in the file.
+    /// Where those chunks are in the file, or their parts if a slice can be fetched alone.
     fn ranges(&self, rect: Rect) -> Result<Vec<Range<u64>>, InputError> {
-        self.chunks_in(rect).map(|(plane, y)| self.chunk_at(plane, y, rect.left)).collect()
+        let range = |(plane, y)| {
+            let chunk = self.chunk_at(plane, y, rect.left)?;
+            if chunk.is_empty() || !(self.is_sliced() && self.has_bare_rows()) {
+                return Ok(chunk);
+            }
+            let offset = |x: u64| chunk.start + x * self.chunk_pixel_bytes() as u64;
+            let is_full = offset(self.chunk.1 as u64) <= chunk.end;
+            if is_full { Ok(offset(rect.left)..offset(rect.right())) } else { Err(self.damaged()) }
+        };
+        self.chunks_in(rect).map(range).collect()
     }
 
     fn decode_plain(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
-        let (bands, stride) = (self.layout.bands, self.chunk.1);
+        let (bands, pixel_bytes) = (self.layout.bands, self.chunk_pixel_bytes());
+        let mut stride = if self.is_sliced() && self.has_bare_rows() { rect.width } else { self.chunk.1 };
         let mut values =
             Vec::with_capacity(rect.height.next_multiple_of(self.chunk.0) * stride * self.layout.pixel_bytes());
         for (packed, (_, y)) in packed.into_iter().zip(self.chunks_in(rect)) {
-            self.unpack(&packed.unwrap_or_default(), self.chunk.0.min((rect.bottom() - y) as usize), &mut values)?;
+            let rows = self.chunk.0.min((rect.bottom() - y) as usize);
+            self.unpack(&packed.unwrap_or_default(), (rows, stride), &mut values)?;
+        }
+        if self.is_sliced() && stride > rect.width {
+            let (rows, kept_bytes) = (self.planes * rect.height, rect.width * pixel_bytes);
+            for row in 0..rows {
+                let first = (row * stride + rect.left as usize) * pixel_bytes;
+                values.copy_within(first..first + kept_bytes, row * kept_bytes);
+            }
+            values.truncate(rows * kept_bytes);
+            values.shrink_to_fit();
+            stride = rect.width;
         }
         let steps = if self.planes == 1 { [stride * bands, bands, 1] } else { [stride, 1, rect.height * stride] };
         Ok(Decoded { values, steps })
@@ -245,7 +298,7 @@ impl TiffImage {
             with_pool(|| read(&self.file, self.index, rect.top as usize, rect.left as usize, rect.height, rect.width));
         let mut values = values.map_err(|error| explain(&self.object.place, error))?;
         if values.len() != rect.area() * self.layout.pixel_bytes() {
-            return Err(self.object.place.invalid("a tile or a strip of it is damaged; write it again"));
+            return Err(self.damaged());
         }
         // The library makes zeros of what a sparse file leaves out.
         for (y, row) in (rect.top..).zip(values.chunks_exact_mut(rect.width * self.layout.pixel_bytes())) {
@@ -283,6 +336,9 @@ impl Decoder for TiffImage {
     }
 
     fn usual_packed_bytes(&self) -> u64 {
+        if self.is_sliced() && self.has_bare_rows() {
+            return self.layout.block_bytes();
+        }
         let blocks = self.layout.extent.height.div_ceil(self.layout.block.0) * self.across();
         let guess = self.table.whole().is_none().then(|| 2 * self.object.size() / blocks as u64);
         guess.unwrap_or(u64::MAX).min(self.longest_block)
@@ -296,7 +352,9 @@ impl Decoder for TiffImage {
     }
 
     fn fetching(&self) -> Option<Fetching> {
-        let (Layout { extent, block: (height, width), .. }, ranges) = (self.layout, self.planes as u32);
+        // Slices are this process's own affair.
+        let (Layout { extent, block: (height, _), .. }, width) = (self.layout, self.chunk.1);
+        let ranges = self.planes as u32;
         let blocks = (extent.height.div_ceil(height) * self.across()) as u64;
         let row = Some(Row { width: extent.width as u64, blocks: self.across() as u64 });
         Some(Fetching { block_pixels: (height * width) as u64, objects: 1, ranges, blocks, row })
@@ -310,10 +368,13 @@ impl Decoder for TiffImage {
         Ok(self.ranges(rect)?.into_iter().map(|range| Chunk::Part(self.object.clone(), range)).collect())
     }
 
-    /// GDAL writes them row by row. In any other order they are only fetched early, each by itself.
+    /// GDAL writes them row by row. In any other order they are only fetched early, each by itself. A slice is
+    /// followed by the one below it.
     fn stored_beside(&self, rect: Rect, is_forward: bool) -> Option<Rect> {
-        let number = self.layout.number(rect).checked_add_signed(if is_forward { 1 } else { -1 })?;
-        self.layout.block_at(number / self.across() as u64, number % self.across() as u64)
+        let across = self.layout.extent.width.div_ceil(self.layout.block.1) as u64;
+        let step = if self.is_sliced() { across as i64 } else { 1 };
+        let number = self.layout.number(rect).checked_add_signed(if is_forward { step } else { -step })?;
+        self.layout.block_at(number / across, number % across)
     }
 
     fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {

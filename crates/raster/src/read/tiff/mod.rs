@@ -4,6 +4,7 @@ mod image;
 mod lzw;
 mod mask;
 mod predictor;
+mod slices;
 mod tables;
 mod tags;
 
@@ -43,8 +44,10 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
         tags::metadata(&tiff.ifds()[0]).map_err(|why| place.invalid(format!("{why}; {}", place.how_to_convert())))?
     };
     let metadata = metadata.with_sidecars(place)?;
-    let (image, mask) =
-        (TiffImage::new(&object, &tiff, 0, metadata.nodata)?, Mask::inside(&object, &tiff, &block_store)?);
+    let (image, mask) = (
+        TiffImage::new(&object, &tiff, 0, metadata.nodata)?.sliced_for(&block_store),
+        Mask::inside(&object, &tiff, &block_store)?,
+    );
     if known.is_none() {
         image.check_end()?;
     }

@@ -129,6 +129,7 @@ impl Warp {
             block_pixels: block_pixels as u64,
             passing_bytes: 0,
             fetching: None,
+            has_many_strips: false,
             bands: None,
             view: Default::default(),
             stated: Default::default(),

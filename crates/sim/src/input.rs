@@ -9,6 +9,7 @@ use bytes::Bytes;
 use seamline_model::{Decision, Effort, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
 use crate::agenda::Micros;
+use crate::download::Download;
 use crate::toy::Toy;
 use crate::watershed::{Expected, Fetches, Watershed};
 
@@ -152,6 +153,8 @@ pub struct Mount {
     waited: AtomicU64,
     pub fetches: Mutex<Fetches>,
     pub expected: Mutex<Expected>,
+    /// Its link to the store, unless that is boundless.
+    pub download: Mutex<Option<Download>>,
 }
 
 impl Mount {
@@ -201,6 +204,9 @@ impl Opened {
     fn fetch(&self, tile: TileId, round: Round) -> Micros {
         let (Some((watershed, _)), mount) = (self.source.watershed.get(), &self.mount) else { return 0 };
         let now = mount.now();
+        if let Some(download) = &mut *mount.download.lock().expect("one thread runs a seed") {
+            return download.begin((mount.began.load(Relaxed), now), watershed, tile, round) - now;
+        }
         mount.fetches.lock().expect("one thread runs a seed").fetch(now, watershed.chunks(tile, round)) - now
     }
 
@@ -261,13 +267,22 @@ impl seamline_model::Wrapper for Opened {
 
     fn expect(&self, tile: TileId, round: Round) {
         if let (Some((watershed, _)), mount) = (self.source.watershed.get(), &self.mount) {
-            mount.fetches.lock().expect("one thread runs a seed").announce(mount.now(), watershed.chunks(tile, round));
+            match &mut *mount.download.lock().expect("one thread runs a seed") {
+                Some(download) => download.expect(tile, round),
+                None => {
+                    let chunks = watershed.chunks(tile, round);
+                    mount.fetches.lock().expect("one thread runs a seed").announce(mount.now(), chunks);
+                }
+            }
             mount.expected.lock().expect("one thread runs a seed").add(tile, round);
         }
     }
 
     fn withdraw(&self, tile: TileId, round: Round) {
         self.mount.expected.lock().expect("one thread runs a seed").remove(tile, round);
+        if let Some(download) = &mut *self.mount.download.lock().expect("one thread runs a seed") {
+            download.withdraw(tile, round);
+        }
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

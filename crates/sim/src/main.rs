@@ -26,7 +26,7 @@ enum Command {
         everything: bool,
     },
     /// Times a job on a large cluster, in simulated seconds.
-    Time(Trial),
+    Time(Box<Trial>),
 }
 
 fn main() -> ExitCode {

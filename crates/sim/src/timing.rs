@@ -1,7 +1,9 @@
 //! The cheap test of scale: the real protocol on hundreds of simulated machines, with a stopwatch.
 //!
 //! Tiles are as many and take as long as in a real job, but compute a [`Toy`], whose records are small. So a trial
-//! shows waiting, balance and the leader's load, and says nothing of bandwidth or of the solver.
+//! shows waiting, balance and the leader's load, and says nothing of the solver or of the bandwidth between nodes.
+
+mod links;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,6 +15,7 @@ use seamline_protocol::{
     Config, Cursor, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Role, Submission, Update, Voids,
 };
 
+pub use self::links::{FirstRound, Links};
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::{Detail, Reached};
 use crate::cluster::{Cluster, Notice};
@@ -114,6 +117,9 @@ pub struct Trial {
     /// Like a real network's output in an object store, in tiles of 512: voids, towns and a bay, and 100 ms a request.
     #[arg(long, conflicts_with = "rounds")]
     pub watershed: bool,
+    /// The way to that store.
+    #[command(flatten)]
+    pub links: Links,
     // See journal/saving-in-a-store.md.
     /// Makes all but so many machines workers.
     #[arg(long)]
@@ -207,6 +213,8 @@ pub struct Timing {
     pub work_percent: u64,
     /// The chunks that were read, in percent of those in the store, if there is one.
     pub reads_percent: Option<u64>,
+    /// Round 1, if the machines have links.
+    pub first_round: Option<FirstRound>,
     /// The tiles that a machine was told to expect, and that others then passed.
     pub passed_tiles: u64,
     /// How often a leader took a node for dead.
@@ -239,6 +247,7 @@ enum Alarm {
     Start(usize),
     Vanish,
     User(usize),
+    Input { host: usize, is_broken: bool },
     Second,
 }
 
@@ -255,6 +264,7 @@ struct Course<'a> {
     news_at: Micros,
     silence: Micros,
     users: Users,
+    first_round: Option<FirstRound>,
 }
 
 impl Trial {
@@ -267,8 +277,10 @@ impl Trial {
             Lockstep::run(&*program).expect("the input is sound").decisions().last().cloned().unwrap_or_default();
         let work = mount.take_spent();
 
-        let stored = source.watershed.get().map(|(watershed, _)| watershed.stored_chunks());
-        let mut course = self.begin(source);
+        let ground = source.watershed.get().map(|(ground, _)| ground);
+        let stored = ground.filter(|_| !self.links.links).map(Watershed::stored_chunks);
+        let mut course = self.begin(source.clone());
+        ground.filter(|_| self.links.links).inspect(|ground| course.lay_links(ground));
         let speeds = course.cluster.hosts.iter().map(|host| 100.0 / host.hardware.slowness_percent as f64);
         let ideal = (work as f64 / speeds.sum::<f64>() / f64::from(self.threads)) as Micros;
         for kill in 0..self.kills {
@@ -283,6 +295,7 @@ impl Trial {
         let ending = course.follow()?;
         require!(Some(&ending) == truth.ending.as_ref(), SameBits, "{ending}, not {:?}", truth.ending);
 
+        let first_round = ground.and_then(|ground| course.first_round(ground));
         let Course { cluster, silence, users, .. } = course;
         let decoding = |mount: &Mount| mount.fetches.lock().expect("one thread runs a trial").decoding;
         let ordinary = |host: &Host| {
@@ -298,6 +311,7 @@ impl Trial {
             silence,
             work_percent: cluster.hosts.iter().map(ordinary).sum::<u64>() * 100 / (work - decoding(&mount)).max(1),
             reads_percent: stored.map(|stored| cluster.hosts.iter().map(reads).sum::<u64>() * 100 / stored),
+            first_round,
             passed_tiles: cluster.hosts.iter().map(passed).sum(),
             burials: cluster.chronicle.burials,
             reached: cluster.chronicle.reached.clone(),
@@ -408,7 +422,19 @@ impl Trial {
         let mut users = Users::new(self.users, of_a_user, self.seed);
         (0..self.users).for_each(|user| cluster.alarm(WARM_UP + users.think(user), Alarm::User(user)));
         let (request, ticket, progress, news_at, silence) = (None, 0, (0, 0.0), WARM_UP, 0);
-        Course { trial: self, cluster, dice, submission, request, ticket, progress, news_at, silence, users }
+        Course {
+            trial: self,
+            cluster,
+            dice,
+            submission,
+            request,
+            ticket,
+            progress,
+            news_at,
+            silence,
+            users,
+            first_round: None,
+        }
     }
 
     fn host(&self, dice: &mut Dice, number: usize) -> Host {
@@ -514,6 +540,9 @@ impl Course<'_> {
 
     fn note(&mut self, Update { status, .. }: &Update) {
         let (now, progress) = (self.cluster.now(), (status.saved_round, status.progress));
+        if let Some(first) = self.first_round.as_mut().filter(|first| first.time == 0 && status.saved_round >= 1) {
+            first.time = now - WARM_UP;
+        }
         if std::mem::replace(&mut self.progress, progress) != progress {
             self.silence = self.silence.max(now - std::mem::replace(&mut self.news_at, now));
             self.cluster.tell(format_args!("client: {progress:?} {:?}", status.state));
@@ -599,10 +628,12 @@ impl Course<'_> {
                 let (ticket, request) = self.users.next_request(cluster.now(), user);
                 cluster.ask(host, ticket, request);
             }
+            Alarm::Input { host, is_broken } => cluster.hosts[host].mount.set_broken(is_broken),
             Alarm::Start(host) => cluster.start(host),
             Alarm::Second => {
                 require!(cluster.now() - self.news_at < PATIENCE, Progress, "stuck at {:?}", self.progress);
                 cluster.alarm(SECOND, Alarm::Second);
+                self.count_idle_machines();
             }
         }
         Ok(())
@@ -622,6 +653,7 @@ impl fmt::Display for Timing {
             write!(f, "{reads} reads and {writes} writes in the store; ")?;
         }
         writeln!(f, "{} nodes taken for dead; {:?}", self.burials, self.reached)?;
+        self.first_round.iter().try_for_each(|first| writeln!(f, "{first}"))?;
         if let [.., most] = self.small_jobs[..] {
             let count = self.small_jobs.len();
             let [median, p90, p99] = [50, 90, 99].map(|percent| seconds(self.small_jobs[(count - 1) * percent / 100]));

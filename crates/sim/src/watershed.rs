@@ -19,10 +19,13 @@ const LAST_ROUND: Round = 12;
 /// How many tiles have one parent in the tree.
 const BRANCHES: u32 = 64;
 /// A request to the store takes this long, and a node keeps so many chunks.
-const LATENCY: Micros = 100 * MILLI;
+pub const LATENCY: Micros = 100 * MILLI;
 const CHUNKS_KEPT: usize = 256;
 /// What it takes a core to fetch and decode one.
 const DECODING: Micros = 35 * MILLI;
+/// The length of a chunk, which is a quarter of this on flat ground, and how many chunks of a row lie in one object.
+const CHUNK_BYTES: u64 = 2_000_000;
+const STORED_COLUMNS: u64 = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Ground {
@@ -113,6 +116,31 @@ impl Watershed {
 
     pub fn stored_chunks(&self) -> u64 {
         self.ground.iter().filter(|&&ground| ground != Ground::Void).count() as u64
+    }
+
+    pub fn bytes(&self, chunk: TileId) -> u64 {
+        match self.ground[chunk.0 as usize] {
+            Ground::Void => 0,
+            Ground::Flat => CHUNK_BYTES / 4,
+            Ground::Country | Ground::Town => CHUNK_BYTES,
+        }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        (0..self.tiling.tiles()).map(|chunk| self.bytes(TileId(chunk))).sum()
+    }
+
+    /// An ordinary core's time to decode all chunks and run round 1.
+    pub fn first_work(&self) -> Micros {
+        (0..self.tiling.tiles()).map(|tile| self.cost(TileId(tile), 1)).sum::<Micros>()
+            + DECODING * self.stored_chunks()
+    }
+
+    /// The chunks that one request can bring after this one.
+    pub fn stored_after(&self, chunk: TileId) -> impl Iterator<Item = TileId> {
+        let (row, column) = self.tiling.position(chunk);
+        let end = (column + 1).next_multiple_of(STORED_COLUMNS).min(self.tiling.columns());
+        (column + 1..end).map(move |column| self.tiling.at(row, column))
     }
 
     /// The chunks that a tile reads in a round.

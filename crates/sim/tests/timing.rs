@@ -1,7 +1,7 @@
 //! What the design promises of waiting, in simulated time, which no busy machine can disturb.
 
 use seamline_protocol::{JobState, Refusal, Reply};
-use seamline_sim::timing::Trial;
+use seamline_sim::timing::{Links, Trial};
 
 /// Sixty rounds of half a second on sixteen machines.
 const SHORT_ROUNDS: Trial = Trial {
@@ -15,6 +15,7 @@ const SHORT_ROUNDS: Trial = Trial {
     weather: false,
     coast: false,
     watershed: false,
+    links: Links::BOUNDLESS,
     core: None,
     store: false,
     lost_workers: 0,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, OwnedTurn, Round, TileId};
 use serde::{Deserialize, Serialize};
 
+use super::line::Line;
 use crate::api::{
     Address, BlobId, ImportStage, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion, Version,
 };
@@ -413,13 +414,8 @@ pub struct Load {
     pub is_ahead: bool,
     /// One thread's time for all its tiles that wait.
     pub work: Duration,
-    /// The same for those of the frontier round, unless it has shards that are only starting on that.
-    pub frontier_work: Duration,
-    pub is_starting: bool,
-    /// Some of those have only just come, and wait for their logs.
-    pub is_loading: bool,
-    /// The shards that will wait longest for their turn in it, each with its part of that time, the last last.
-    pub unbegun: Vec<(Shard, Duration)>,
+    /// What is left of the frontier round.
+    pub line: Line,
     /// The time that it has spent on rounds that its shards have not sealed. Another runner might spend that again.
     pub unsaved_work: Duration,
     /// The time that a whole round has lately taken.

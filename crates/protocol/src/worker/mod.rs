@@ -8,7 +8,7 @@
 //! | `evicting`, `spilling` | When memory is short: dropping the tiles that the store has, and moving the rest to the disk |
 //! | `lending`, `helper`, `territory`, `takers` | Running tiles on whichever node is free, in compact batches |
 //! | `expectations` | Keeping the tiles that a program expects the same as those that it will get |
-//! | `speed`, `timesheet` | What work takes here, and the times by which the leader moves shards |
+//! | `speed`, `timesheet`, `line` | What work takes here, and the times by which the leader moves shards |
 //! | `sums`, `progress`, `tally`, `idleness` | What the leader, the live page, the log and the metrics are told |
 
 mod evicting;
@@ -16,6 +16,7 @@ mod expectations;
 mod helper;
 mod idleness;
 mod lending;
+mod line;
 mod progress;
 mod run;
 mod runner;
@@ -297,12 +298,13 @@ impl Worker {
         let (threads, memory_is_short) = (self.budget(cx).threads_max as u32, self.memory_is_short());
         let ages = self.tasks.values().filter(|task| !task.is_replay).map(|task| cx.since(task.started));
         let task_age = ages.max().unwrap_or_default();
-        let load = |run: &mut Run| {
+        let delays = Vec::from_iter(self.runs.values().map(|run| self.delays(cx, run.id)));
+        let load = |(run, delays): (&mut Run, _)| {
             let (frontier, horizon) =
                 (world.view.standing(run.id)?.frontier, schedule::horizon(cx, world, run, memory_is_short));
-            Some((run.id, Load { task_age, ..run.load(cx, frontier, horizon, threads) }))
+            Some((run.id, Load { task_age, ..run.load(cx, (frontier, horizon), threads, &delays) }))
         };
-        let loads: Vec<_> = self.runs.values_mut().filter_map(load).collect();
+        let loads: Vec<_> = self.runs.values_mut().zip(delays).filter_map(load).collect();
         self.reported_backlog = loads.iter().map(|(_, load)| load.backlog).max().unwrap_or_default();
         self.reported_appetite = self.appetite(cx, world);
         (loads, self.reported_appetite)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use seamline_model::{Round, TileId};
 
+use super::line::{Delays, Latecomers};
 use super::runner::{NextStep, Queue, Residence, Runner};
 use super::seams::Crossing;
 use super::speed::Speed;
@@ -14,20 +15,13 @@ use super::takers::{Borrowers, Territories};
 use crate::api::Address;
 use crate::compute::loan::Repayment;
 use crate::job::ledger::Header;
-use crate::job::plan::{RunId, Shard, usual_time};
+use crate::job::plan::{RunId, Shard};
 use crate::job::tree::Tree;
 use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::{Load, Spare, Sums};
 
 const SPARE_SHARDS: usize = 8;
-/// A report names the last of the unbegun shards. A node that has just been given a whole job names enough for a fleet.
-const UNBEGUN_SHARDS_MAX: usize = 256;
-const UNRESTORED_SHARDS_MAX: usize = 4096;
-/// About what it takes a node to get a shard's log.
-const LOAD_TIME: Duration = Duration::from_millis(100);
-/// The leader may go by a report that is about so old.
-const REPORT_AGE: Duration = Duration::from_millis(1300);
 /// A load is measured again only after this long for each shard, which is about a hundred times what measuring takes.
 const LOAD_KEPT_PER_SHARD: Duration = Duration::from_micros(30);
 
@@ -74,13 +68,14 @@ pub struct Run {
     pub queued: BTreeSet<(Round, Shard)>,
     pub quiet: BTreeSet<(Round, Shard)>,
     pub chores: BTreeSet<(Round, NextStep, Shard)>,
-    /// The shards that came while it had others to work on, and whose turn is after theirs.
-    pub later: BTreeSet<Shard>,
+    pub later: Latecomers,
     /// The tiles that the next task is to [withdraw](super::expectations).
     pub withdrawn: Vec<(TileId, Round)>,
     /// See [`Program::likely_end`](seamline_model::Program::likely_end).
     pub likely_end: Option<Round>,
     pub territories: Territories,
+    /// So many more tasks will announce only the tiles that are near their turns.
+    pub unplanned_tasks: u32,
     pub borrowers: Borrowers,
     /// A shard that would have been lent, were it not spilled.
     pub wanted_by_helper: Option<Shard>,
@@ -124,7 +119,9 @@ pub struct Run {
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
     speeds: [Speed; 3],
     /// What it has lately taken to restore a shard from its log.
-    restore_time: Duration,
+    pub restore_time: Duration,
+    /// The frontier, and since when the node has known of it.
+    frontier: (Round, Duration),
     /// And when it was measured.
     last_load: Option<(Load, Duration)>,
 }
@@ -139,10 +136,11 @@ impl Run {
             queued: BTreeSet::new(),
             quiet: BTreeSet::new(),
             chores: BTreeSet::new(),
-            later: BTreeSet::new(),
+            later: Latecomers::default(),
             withdrawn: Vec::new(),
             likely_end: None,
             territories: Territories::default(),
+            unplanned_tasks: 0,
             borrowers: Borrowers::default(),
             wanted_by_helper: None,
             recalled: None,
@@ -169,6 +167,7 @@ impl Run {
             served: Duration::ZERO,
             speeds: Default::default(),
             restore_time: Duration::ZERO,
+            frontier: (0, cx.now),
             last_load: None,
         }
     }
@@ -179,6 +178,10 @@ impl Run {
 
     pub fn shard_count(&self) -> u64 {
         self.runners.len() as u64
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.loading > 0
     }
 
     /// Whether some shard cannot go on until its log has been loaded.
@@ -244,6 +247,7 @@ impl Run {
         if old != new {
             if new.next_step == Some(NextStep::Continue) && old.next_step != new.next_step {
                 self.last_offer = None;
+                self.unplanned_tasks = 0;
                 self.last_load = None;
             }
             self.unindex(shard, &old);
@@ -303,11 +307,12 @@ impl Run {
     /// Starts those of some shards that it does not run yet.
     pub fn take_on(&mut self, cx: &mut Context, world: &World, mut shards: Vec<Shard>) {
         shards.retain(|shard| !self.runners.contains_key(shard));
-        if !shards.is_empty() && self.queued.iter().all(|(_, shard)| self.later.contains(shard)) {
-            self.later.clear();
+        if !shards.is_empty() {
+            let frontier = world.view.frontier(self.id);
+            let waiting = self.runners.iter().filter(|(_, (runner, _))| runner.has_work_ahead(frontier));
+            self.later.add(&shards, waiting.map(|(&shard, _)| shard));
         }
         for shard in shards {
-            self.later.extend((!self.queued.is_empty()).then_some(shard));
             self.start(cx, world, shard);
         }
     }
@@ -377,62 +382,20 @@ impl Run {
     }
 
     /// Every report has this, and a small job beside a huge one makes many reports.
-    pub fn load(&mut self, cx: &Context, frontier: Round, horizon: Round, threads: u32) -> Load {
+    pub fn load(&mut self, cx: &Context, (frontier, horizon): (Round, Round), threads: u32, delays: &Delays) -> Load {
+        if self.frontier.0 != frontier {
+            self.frontier = (frontier, cx.now);
+        }
         let kept = (LOAD_KEPT_PER_SHARD * self.runners.len() as u32).min(cx.config.heartbeat / 2);
         match &self.last_load {
             Some((load, when)) if load.frontier == frontier && cx.since(*when) < kept => load.clone(),
             _ => {
-                let load = self.measure_load(frontier, horizon, threads);
+                let line = self.measure_line(cx, (frontier, cx.since(self.frontier.1)), threads, delays);
+                let load = Load { line, ..self.measure_load(frontier, horizon, threads) };
                 self.last_load = Some((load.clone(), cx.now));
                 load
             }
         }
-    }
-
-    /// Notes the work that is left of the frontier round, and which of it another node could take over.
-    fn measure_frontier(&self, load: &mut Load, threads: u32) {
-        load.is_loading = self.loading > 0;
-        let (round, speed) = (load.frontier, self.speed(load.frontier));
-        let mut shards: Vec<Shard> = self.queued.range((round, 0)..=(round, Shard::MAX)).map(|it| it.1).collect();
-        shards.sort_by_key(|shard| self.later.contains(shard));
-        let mut last_begun = None;
-        for (shard, runner) in shards.into_iter().filter_map(|shard| Some((shard, self.runner(shard)?))) {
-            let Some(queue) = runner.queue() else { continue };
-            let time = speed.forecast(queue.cost());
-            let is_worth_moving = !runner.is_steady() && time > runner.replay() && self.is_worth_sending(shard, time);
-            if queue.is_begun || load.frontier_work <= REPORT_AGE * threads {
-                last_begun = Some(shard);
-            } else if is_worth_moving && !last_begun.is_some_and(|begun| self.header.plan.belong_together(begun, shard))
-            {
-                load.unbegun.push((shard, time));
-            }
-            load.frontier_work += time;
-        }
-        load.unbegun.drain(..load.unbegun.len().saturating_sub(UNBEGUN_SHARDS_MAX));
-
-        // In round 0 there is no log to wait for.
-        for (shard, _) in self.runners().filter(|(_, runner)| round > 0 && runner.is_unrestored()) {
-            let time = self.time_for_unrestored(shard, round);
-            if load.frontier_work > REPORT_AGE * threads {
-                load.unbegun.push((shard, time));
-            }
-            load.frontier_work += time;
-        }
-        load.unbegun.drain(..load.unbegun.len().saturating_sub(UNRESTORED_SHARDS_MAX));
-    }
-
-    /// A guess at one thread's time to load a shard and get it through a round. Only round 1 is sure to have work for all its data.
-    fn time_for_unrestored(&self, shard: Shard, round: Round) -> Duration {
-        let Header { plan, submission, .. } = &*self.header;
-        let tiles = if round == 1 { submission.voids.with_data(plan.tiles(shard), plan.outline.tiles) } else { 0 };
-        let tile_micros = (usual_time(&plan.outline, &[]) / plan.outline.tiles).as_micros() as u64;
-        LOAD_TIME + self.restore_time + self.speed(round).forecast(tile_micros.saturating_mul(tiles))
-    }
-
-    /// Whether all a shard's tiles are quicker to send than some work on them is to do.
-    fn is_worth_sending(&self, shard: Shard, time: Duration) -> bool {
-        let bytes = self.tile_bytes_of(shard).max(self.runner(shard).map_or(0, Runner::absent_bytes));
-        (bytes as f64) < time.as_secs_f64() * self.loan_bytes_per_second as f64
     }
 
     fn measure_load(&self, frontier: Round, horizon: Round, threads: u32) -> Load {
@@ -443,11 +406,7 @@ impl Run {
         let mut load =
             Load { frontier, tile_time, backlog: backlog / threads, is_ahead: round > frontier, ..Load::default() };
         load.work = self.time_for(0..horizon, Duration::MAX);
-        if self.header.plan.shares_rounds() {
-            self.measure_frontier(&mut load, threads);
-        }
         for (&shard, (runner, _)) in &self.runners {
-            load.is_starting |= runner.is_starting(frontier);
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
             load.unsaved_work += runner.unsaved_work() / threads;

@@ -7,8 +7,9 @@ use crate::compute::loan::{Cost, Repayment};
 /// A task stops taking further tiles after about this long.
 const TASK_TIME: Duration = Duration::from_millis(25);
 
-/// A forecast goes by about so much of the last work.
+/// A forecast goes by all work so far, the later the more, but by no less and no more than about this.
 const FORECAST_BASIS: Duration = Duration::from_secs(4);
+const FORECAST_BASIS_MAX: Duration = Duration::from_secs(1200);
 
 /// Recent advancing. Older tasks count for less and less.
 #[derive(Clone, Copy, Default)]
@@ -20,6 +21,9 @@ pub struct Speed {
     /// The first two again, fading more slowly.
     lasting_micros: f64,
     lasting_cost: f64,
+    /// The time of all tasks, and the guess at the last tile that read.
+    measured: Duration,
+    tile_cost: Option<Cost>,
 }
 
 impl Speed {
@@ -29,7 +33,11 @@ impl Speed {
         let trifling = paid.steps.iter().filter(|(due, _)| paid.round > 0 && due.is_trifling());
         let micros = (took.as_secs_f64() * 1e6).max(trifling.map(|(due, _)| due.cost as f64).sum()).max(1.0);
         let cost = paid.steps.iter().map(|(due, _)| due.cost as f64).sum::<f64>();
-        let lasting = (1.0 - took.div_duration_f64(FORECAST_BASIS)).max(keep);
+        self.measured += took;
+        self.tile_cost =
+            paid.steps.iter().filter(|(due, _)| due.reads).map(|(due, _)| due.cost).max().or(self.tile_cost);
+        let basis = self.measured.clamp(FORECAST_BASIS, FORECAST_BASIS_MAX);
+        let lasting = (1.0 - took.div_duration_f64(basis)).max(keep);
         self.lasting_micros = self.lasting_micros * lasting + micros;
         self.lasting_cost = self.lasting_cost * lasting + cost;
         self.micros = self.micros * keep + micros;
@@ -50,10 +58,33 @@ impl Speed {
         Duration::from_micros((cost as f64 * self.ratio()).min(1e13).ceil() as u64)
     }
 
-    /// The time for work that lies further ahead. Until much has been measured, the guess counts too.
-    pub fn forecast(&self, cost: Cost) -> Duration {
+    /// The speed for work that lies further ahead. Until much has been measured, the guess counts too.
+    fn lasting(&self) -> Speed {
         let guessed = (FORECAST_BASIS.as_secs_f64() * 1e6 / 2.0 - self.lasting_micros).max(0.0);
-        Speed { micros: self.lasting_micros + guessed, cost: self.lasting_cost + guessed, ..*self }.time(cost)
+        Speed { micros: self.lasting_micros + guessed, cost: self.lasting_cost + guessed, ..*self }
+    }
+
+    pub fn forecast(&self, cost: Cost) -> Duration {
+        self.lasting().time(cost)
+    }
+
+    /// A forecast over its guess.
+    pub fn slowness(&self) -> f64 {
+        self.lasting().ratio()
+    }
+
+    /// The same speed, with some time in which threads got nothing done.
+    pub fn held_up_for(self, time: Duration) -> Speed {
+        let (micros, cost) = (self.lasting().micros + time.as_secs_f64() * 1e6, self.lasting().cost);
+        Speed { lasting_micros: micros, lasting_cost: cost, measured: self.measured + time, ..self }
+    }
+
+    pub fn measured(&self) -> Duration {
+        self.measured
+    }
+
+    pub fn tile_cost(&self) -> Option<Cost> {
+        self.tile_cost
     }
 
     pub fn cost(&self, time: Duration) -> Cost {

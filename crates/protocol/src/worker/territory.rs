@@ -28,6 +28,8 @@ const PLANNED_TILES: usize = 4096;
 const PLANNED_SHARDS: usize = 512;
 /// It is told of no more than so many of those at a time, since that holds up a task.
 const PLANNED_AT_ONCE: usize = 512;
+/// To look for those takes long. Once none is left, so many tasks go by without a look.
+const UNPLANNED_TASKS: u32 = 15;
 /// Most helpers are soon handed shards of their own. So one is told of so many tiles, and so many for each that it has run,
 /// unless requests are dear.
 const PLANNED_FOR_A_HELPER: [usize; 2] = [64, 8];
@@ -62,12 +64,12 @@ impl Run {
 
     /// What is left in a taker's own ranges, in order.
     pub fn territory<'a>(&'a self, round: Round, taker: Taker<'a>) -> impl Iterator<Item = Stretch<'a>> {
-        let part = move |is_later: bool| {
+        let part = move |batch: u32| {
             let ranges = self.territories.ranges().filter(move |(_, holder)| *holder == taker);
             let stretches = ranges.flat_map(move |(tiles, _)| self.stretches(round, tiles, taker));
-            stretches.filter(move |stretch| self.later.contains(&stretch.shard) == is_later)
+            stretches.filter(move |stretch| self.later.batch_of(stretch.shard) == batch)
         };
-        part(false).chain((!self.later.is_empty()).then(|| part(true)).into_iter().flatten())
+        self.later.batches().flat_map(part)
     }
 
     /// Enlarges a taker's territory, unless the work in it costs `enough`. From a helper that is away it takes a whole range.
@@ -147,6 +149,7 @@ impl Run {
         }
         let planned = match taker {
             _ if self.header.plan.outline.needs.cache_bytes == 0 => 0,
+            None if self.unplanned_tasks > 0 && new.is_empty() => 0,
             None => PLANNED_TILES,
             Some(_) if self.header.plan.fetch_time() > Duration::from_micros(RANGE_COST_MIN[0]) => PLANNED_TILES,
             Some(_) => PLANNED_TILES.min(PLANNED_FOR_A_HELPER[0] + PLANNED_FOR_A_HELPER[1] * spell.tiles),
@@ -162,7 +165,13 @@ impl Run {
             shards <= PLANNED_SHARDS && !must_wait
         });
         let later = later.filter(|(.., tile)| is_new(tile)).take(PLANNED_AT_ONCE);
+        let soon_new = new.len();
         new.extend(later.map(|(round, shard, tile)| (round, shard, tile.due.index)));
+        if taker.is_none() {
+            let is_all_planned = planned > 0 && soon_new == 0 && new.len() < PLANNED_AT_ONCE;
+            self.unplanned_tasks =
+                if is_all_planned { UNPLANNED_TASKS } else { self.unplanned_tasks.saturating_sub(1) };
+        }
         for shard in soon {
             self.queue_mut(shard).into_iter().for_each(|queue| queue.is_begun = true);
         }

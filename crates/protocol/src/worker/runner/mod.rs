@@ -169,6 +169,22 @@ impl Runner {
         self.layout.is_none() && self.tasks == 0
     }
 
+    /// Whether a round waits for this node to do something with it, and not for a neighbour's borders.
+    pub fn holds_up(&self, round: Round) -> bool {
+        self.next < round
+            || (self.next == round && (!matches!(self.stage, Stage::Listening) || self.next_step().is_some()))
+    }
+
+    /// Whether it has tiles to run, or has yet to find out.
+    pub fn has_work_ahead(&self, frontier: Round) -> bool {
+        self.queue().is_some_and(|queue| queue.waiting() > 0) || (frontier > 0 && self.is_unrestored())
+    }
+
+    /// For how long it has been waiting for the log that it has asked for.
+    pub fn wait_for_log(&self, cx: &Context) -> Duration {
+        if matches!(self.stage, Stage::Loading) { cx.since(self.born) } else { Duration::ZERO }
+    }
+
     fn frontier(&self, world: &World) -> Round {
         world.view.frontier(self.id.run)
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use super::super::expectations::OWN_NAME;
 use crate::api::Address;
 use crate::compute::loan::{Cost, Due};
 use crate::compute::shard::Index;
@@ -62,6 +63,11 @@ impl Queue {
             return self.cost;
         }
         self.among(tiles).map(|it| it.due.cost).sum()
+    }
+
+    /// Whether the node's own threads have been told to expect the first tile that reads.
+    pub fn is_announced(&self) -> bool {
+        self.waiting.iter().find(|it| it.due.reads).is_some_and(|it| it.announced_to == Some(OWN_NAME))
     }
 
     pub fn note_announced(&mut self, index: Index, to: u64) {

@@ -1,16 +1,17 @@
 //! Evening out the work. There are two ways for a node to be behind, and a remedy for each.
 //!
-//! Within a round it has a *backlog*. Unless that is [worth whole shards](super::deal), the leader only names it to nodes
+//! Within a round it has a *backlog*. Unless that is [worth whole shards](super::handover), the leader only names it to nodes
 //! that have none, and they borrow its tiles.
 //! Over many rounds it has a slow *pace*. Then shards move: the new runner starts from the log, with no handover.
 //!
 //! Neither helps a node that finishes no task at all. That happens to a slow leader, since leading goes first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::deal::hand_over;
+use super::handover::Handovers;
 use super::pool::Pool;
-use super::readiness::{is_prompt, settled};
+use super::readiness::{able, is_prompt, is_settled};
 use crate::api::{JobId, JobState};
 use crate::codec::mix;
 use crate::control::leader::jobs::{Job, Jobs};
@@ -59,7 +60,7 @@ impl Draw {
 impl Backlogs {
     /// Whom a node should help, if anyone.
     pub fn lender_for(&self, peer: &Peer) -> Option<(RunId, Place)> {
-        let has_new_shards = peer.view < Some(peer.reassigned) || peer.loads.values().any(|load| load.is_loading);
+        let has_new_shards = peer.view < Some(peer.reassigned) || peer.loads.values().any(|load| load.line.is_loading);
         let draw = match peer.appetite {
             _ if has_new_shards => return None,
             Appetite::None => return None,
@@ -74,6 +75,7 @@ impl Backlogs {
 #[derive(Default)]
 pub struct Balancer {
     pub backlogs: Backlogs,
+    handovers: BTreeMap<RunId, Handovers>,
     last_paced: Duration,
 }
 
@@ -104,12 +106,15 @@ impl Balancer {
         untold
     }
 
-    /// Gives shards to the nodes that are running out, and once a heartbeat takes some from those that are slow.
+    /// Hands shards over within the frontier rounds, and once a heartbeat takes some from those that are slow.
     pub fn move_shards(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
         let is_at_work = |job: &Job| job.state == JobState::Running && !job.draft.has_ended();
         let at_work = nodes.view().jobs.keys().copied().filter(|&id| jobs.get(id).is_some_and(is_at_work));
         let at_work: Vec<JobId> = at_work.collect();
-        at_work.iter().for_each(|&id| _ = hand_over(cx, nodes, jobs, &jobs[id]));
+        self.handovers.retain(|run, _| nodes.view().run(*run).is_some());
+        for job in at_work.iter().map(|&id| &jobs[id]) {
+            self.handovers.entry(job.committed.run()).or_default().balance(cx, nodes, jobs, job);
+        }
         if cx.since(self.last_paced) < cx.config.heartbeat || nodes.up.len() < 2 {
             return;
         }
@@ -184,9 +189,9 @@ fn even_pace(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, id: JobId) -> Option<
     Some(())
 }
 
-/// The loads of the nodes that are [settled], slowest first.
+/// The loads of the nodes that could give or take a shard, slowest first.
 fn settled_loads(cx: &Context, nodes: &Nodes, job: &Job) -> Vec<(Place, Load)> {
-    let (run, settled) = (job.committed.run(), settled(cx, nodes, job));
+    let (run, settled) = (job.committed.run(), able(cx, nodes, job).filter(|&(place, _)| is_settled(cx, nodes, place)));
     let load = |(place, peer): (Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
     let mut loads: Vec<(Place, Load)> = settled.map(load).collect();
     loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));

@@ -13,6 +13,7 @@ mod balance;
 mod caps;
 mod deal;
 pub mod fit;
+mod handover;
 mod outages;
 mod placement;
 mod pool;

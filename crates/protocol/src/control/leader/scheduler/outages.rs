@@ -3,7 +3,7 @@
 //! To move a shard is to throw away what has been done of its round. That gains nothing in an outage, which strikes all
 //! nodes within seconds and leaves them as unevenly. So a node with much unsaved work loses it only once others have shown
 //! that they do better, or once the wait has been far longer than the work. Its unbegun shards are
-//! [handed over](super::deal) meanwhile, which lets the others show that.
+//! [handed over](super::handover) meanwhile, which lets the others show that.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -27,13 +27,16 @@ pub fn is_prompt(cx: &Context, nodes: &Nodes, place: Place) -> bool {
     nodes.overdue(cx, place) < cx.config.heartbeat / 2
 }
 
-/// The nodes that could give or take a shard, and know of all moves so far.
-pub fn settled<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> impl Iterator<Item = (Place, &'a Peer)> {
-    let is_settled = |&(&place, peer): &(&Place, &Peer)| {
-        let is_able = is_prompt(cx, nodes, place) && peer.can_run(job.committed.job);
-        is_able && peer.view >= Some(peer.reassigned) && !is_spared(cx, nodes, job, place)
-    };
-    let places = nodes.up.iter().filter(is_settled).map(|(&place, _)| place).collect();
+/// Whether a node's last report is fresh, and knows of all moves so far.
+pub fn is_settled(cx: &Context, nodes: &Nodes, place: Place) -> bool {
+    is_prompt(cx, nodes, place) && nodes.up[&place].view >= Some(nodes.up[&place].reassigned)
+}
+
+/// The nodes that may run a job's shards.
+pub fn able<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> impl Iterator<Item = (Place, &'a Peer)> + use<'a> {
+    let is_able =
+        |&(&place, peer): &(&Place, &Peer)| peer.can_run(job.committed.job) && !is_spared(cx, nodes, job, place);
+    let places = nodes.up.iter().filter(is_able).map(|(&place, _)| place).collect();
     let places = within_cap(nodes, job, places, |_| true, Choice::Fewest);
     places.into_iter().map(|place| (place, &nodes.up[&place]))
 }
@@ -71,7 +74,7 @@ fn has_stuttered_for_long(cx: &Context, nodes: &Nodes, job: &Job, place: Place) 
 /// Whether a worker has missed a heartbeat while most nodes have nothing to do. They can then load its shards from the store
 /// sooner than it would be given up.
 fn keeps_all_waiting(cx: &Context, nodes: &Nodes, job: &Job, place: Place) -> bool {
-    let is_quick_to_load = |plan: Plan| plan.shares_rounds() && plan.shares_input() && plan.store.is_some();
+    let is_quick_to_load = |plan: Plan| plan.has_drafts() && plan.shares_input();
     let is_worker = nodes.up.contains_key(&place) && !nodes.profile(place).role.is_core();
     is_worker
         && nodes.overdue(cx, place) > cx.config.heartbeat

@@ -42,7 +42,7 @@ The first sweep took each projected and geographic CRS of the registry to the UT
 | Wrote a polar stereographic and two conics as the WKT of other CRSs | 4 to 399 km | Its writer is not used, so `--crs` takes no PROJ string |
 | Did not know GDAL's name for Albers | A refusal | It is respelt |
 
-Three CRSs of Camacupa 1948 still differ from PROJ by about 340 m at the middle of their areas. There PROJ shifts nothing, and calls that a ballpark offset, while we take a registered change of datum.
+Three CRSs of Camacupa 1948 still differ from PROJ by about 340 m at the middle of their areas. There PROJ shifts nothing, and calls that a ballpark offset, while we take a registered change of datum. That one had been withdrawn, and [is no longer used](bugs/KN3-a-withdrawn-change-of-datum.md).
 
 **Datum grids.** To refuse whenever a grid would be better refuses NAD83 against WGS 84, which is stated to 4 m and is the commonest pair in the United States. So only a change that is stated to be worse than 4 m, and than a pixel, is refused. Two modern datums without any operation, such as China's and WGS 84, are taken to be the same, as in PROJ.
 

@@ -181,6 +181,14 @@ def test_the_map_is_that_of_a_resampled_copy_however_it_is_read():
         assert again["digest"] == done["digest"], name
 
 
+def test_no_change_of_datum_is_used_that_the_registry_has_withdrawn():
+    write("ramp.tif", np.indices((80, 80), np.float32), **around(4626, 55.5, -21.1, 200, 80))
+    write("grid.tif", np.zeros((10, 10), np.uint8), **around(32740, 55.5, -21.1, 100, 10))
+    assert np.abs(resampled("ramp.tif", "grid.tif") - positions("ramp.tif", "grid.tif")).max() < 0.02
+    write("angola.tif", BYTES, photometric="minisblack", **around(4220, 16, -12, 10, 280))
+    assert "datums" in refusal("label", "angola.tif", *JOB, "--crs", "EPSG:32733", "--resolution", 10)
+
+
 def test_codes_are_taken_from_the_nearest_pixel():
     write("a.tif", BYTES, photometric="minisblack")
     codes = np.uint8(3 * (np.indices((40, 30)).sum(0) % 2))

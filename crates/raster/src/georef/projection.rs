@@ -91,6 +91,8 @@ impl Projection {
             .with_grid_provider(Arc::new(NoGrids))
             .with_area_of_interest(AreaOfInterest::source_crs_point(Coord::new(x, y)));
         let build = |options| proj_wkt::transform_from_crs_strings_horizontal_with_selection_options(from, to, options);
+        let unshifted =
+            || build(SelectionOptions::new().with_coordinate_operation(no_shift())).map_err(|why| why.to_string());
         let there = match build(options.clone()) {
             Ok(there) if is_vouched_for(there.selected_operation()) => there,
             Ok(there) => {
@@ -99,11 +101,12 @@ impl Projection {
                 let mut others =
                     others.filter_map(|other| other.metadata.id.filter(|_| is_vouched_for(&other.metadata)));
                 let other = others.find_map(|id| build(options.clone().with_operation(id)).ok());
-                other.ok_or("no change between their datums has a known accuracy")?
+                match other {
+                    None if there.selected_operation().deprecated && definitions.iter().all(is_modern) => unshifted()?,
+                    other => other.ok_or("no change between their datums is valid there and has a known accuracy")?,
+                }
             }
-            Err(_) if definitions.iter().all(is_modern) => {
-                build(SelectionOptions::new().with_coordinate_operation(no_shift())).map_err(|why| why.to_string())?
-            }
+            Err(_) if definitions.iter().all(is_modern) => unshifted()?,
             Err(why) => {
                 let candidates =
                     operation_candidates_between_with_selection_options(&definitions[0], &definitions[1], &options);
@@ -162,8 +165,11 @@ fn metres(operation: &CoordinateOperationMetadata) -> Option<f64> {
 }
 
 /// Of the registry's operations, the library ranks one without a stated accuracy too high, and gets some of those wrong.
+/// It also takes those that the registry has withdrawn.
 fn is_vouched_for(operation: &CoordinateOperationMetadata) -> bool {
-    (operation.id.is_none() || operation.accuracy.is_some()) && !operation.name.contains(MISLABELED)
+    (operation.id.is_none() || operation.accuracy.is_some())
+        && !operation.deprecated
+        && !operation.name.contains(MISLABELED)
 }
 
 fn is_modern(crs: &CrsDef) -> bool {

@@ -230,7 +230,6 @@ def test_long_chains_with_huge_entries(tmp_path, batch):
         assert job.done["gap"] is None or best - score <= job.done["gap"] * (ceiling - best) + error
 
 
-@pytest.mark.known_bug("M75", fails_with="- log_z <= rounding")
 def test_a_log_z_near_a_trillion_is_bounded_within_its_rounding(tmp_path, monkeypatch):
     monkeypatch.setitem(globals(), "SEED", 615203)
     test_long_chains_with_huge_entries(tmp_path, 40)

@@ -40,7 +40,7 @@ use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::label::Labeling;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
-use crate::scores::{TEMPERATURE_MAX, extra_bits, spare_bits, spare_bits_at_one, with_room};
+use crate::scores::{ERROR, TEMPERATURE_MAX, extra_bits, spare_bits, spare_bits_at_one, with_room};
 use crate::search::Outcome;
 use crate::vectors::LANE_BYTES;
 use crate::witness::Witness;
@@ -242,9 +242,11 @@ impl Marginals {
         let visit = Visit { piece, neighbours, fraction_bits, temperature, sweeps: 4, messages, borders, inbox };
         let relaxed = relax_for(Purpose::Marginals, visit, self.scale.extra_bits);
         let extent = piece.extent();
+        // This dual has been added up in floats.
+        let in_units = |dual: f64| ((dual + ERROR * dual.abs()) / temperature * self.scale.temperature).ceil() as i128;
         let mut note = Note::default();
         note.sums = PartialSums {
-            dual: relaxed.dual.map_or(0, |dual| (dual / temperature * self.scale.temperature).ceil() as i128),
+            dual: relaxed.dual.map_or(0, in_units),
             terms: extent.link_labels + piece.regions.len() as u64 * extent.table_max,
             is_infeasible: relaxed.dual.is_none(),
             disagreement: relaxed.worst_disagreement.into(),

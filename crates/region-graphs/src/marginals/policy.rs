@@ -137,7 +137,8 @@ impl Policy for MarginalsPolicy {
 
     fn assess(&self, round: Round, sums: &PartialSums, state: &mut State, _: &[State]) -> Assessment {
         let dual = sums.dual as f64 / self.temperature;
-        let bound = dual + ERROR * (sums.terms as f64 + dual.abs());
+        // The dual is a sum of integers, so its size costs only the roundings of these two lines.
+        let bound = dual + ERROR * sums.terms as f64 + 4.0 * f64::EPSILON * dual.abs();
         let fall = state.last - bound;
         state.last = bound;
         if round == 0 {

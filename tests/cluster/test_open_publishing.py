@@ -1,4 +1,4 @@
-"""Open bugs, which docs/known-issues.md or the README lists: updates and versions."""
+"""Updates and versions in rare cases. docs/known-issues.md and the README list the bugs that are open."""
 
 import contextlib
 import json
@@ -44,14 +44,28 @@ def add_one_pin(folder, rule):
     assert rasters.run(*command, "-o", folder / "map.tif")["status"] == "converged"
     before, pins = rasters.read(folder / "map.tif"), np.full((100, 1500), 255, np.uint8)
     pins[5, 5] = 3
-    rasters.run(*command, "-o", folder / "map.tif", "--pins", tif(folder / "pins.tif", pins), "--update")
+    done = rasters.run(*command, "-o", folder / "map.tif", "--pins", tif(folder / "pins.tif", pins), "--update")
+    assert done["status"] == "converged" and done["update"]["woken_tiles"] == 6, "the parent's proof was to be short"
     far = np.count_nonzero((rasters.read(folder / "map.tif") != before)[:, 1024:])
     assert far == 0, "labels have changed three tiles and more beyond the only one that has changed"
 
 
-@pytest.mark.known_bug("PB12", fails_with="far == 0")
 def test_one_pin_changes_no_far_label_of_a_converged_map(tmp_path):
     add_one_pin(tmp_path, {"never_beside": ["c1", "c2"]})
+
+
+@pytest.mark.parametrize("seed", [2, 4])
+def test_an_update_without_a_change_proves_the_labels_that_the_map_has(tmp_path, seed):
+    classes = [{"name": "c0", "never_beside": ["c1", "c2"]}] + [{"name": f"c{number}"} for number in range(1, 5)]
+    (legend := tmp_path / "legend.json").write_text(json.dumps({"classes": classes}))
+    scores = tif(tmp_path / "scores.tif", rasters.speckled(seed, 40, 600, 5, parcel=8, noise=2.5)[1])
+    command = "label", scores, "--scores", "logits", "--threads", 1, "--tile", 64, "--legend", legend
+    first = rasters.run(*command, "-o", tmp_path / "map.tif")
+    second, third = (rasters.run(*command, "-o", tmp_path / "map.tif", "--update") for _ in range(2))
+    assert second["update"]["woken_tiles"] > 0 == third["update"]["woken_tiles"]
+    assert (second["status"], second["digest"], second["score"]) == ("converged", first["digest"], first["score"])
+    best = rasters.run(*command, "--tolerance", 0.0001, "--max-rounds", 20, "-o", tmp_path / "best.tif")
+    assert second["bound"] >= best["score"]
 
 
 def read_across_one_update(folder, bucket, edited_columns):

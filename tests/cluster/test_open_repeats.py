@@ -1,4 +1,4 @@
-"""Open bugs, which docs/known-issues.md lists: steps that cannot be repeated."""
+"""Steps that are hard to repeat. docs/known-issues.md lists the bugs that are open."""
 
 import pytest
 

@@ -126,6 +126,7 @@ impl Cone<'_> {
                     surroundings,
                     advice,
                     held: [false; 4],
+                    fixed: None,
                 };
                 steps.extend(solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
             }

@@ -8,7 +8,7 @@ use seamline_region_graphs as regions;
 use serde::{Deserialize, Serialize};
 
 use crate::goal::{Goal, Settings, complete};
-use crate::update::{ASKED, FetchBlob, IS_NAMED, PARENT_DIGEST, SeriesUpdate, UPDATE, Update};
+use crate::update::{ASKED, FetchBlob, IS_NAMED, KEEPS_FAR_LABELS, PARENT_DIGEST, SeriesUpdate, UPDATE, Update};
 use crate::{About, Form, Model, Opened};
 
 /// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
@@ -59,7 +59,7 @@ impl Task {
                     return complete(&config, "label a grid").map(Task::LabelGrid);
                 };
                 let mut parts = Settings::from_iter(
-                    [PARENT_DIGEST, IS_NAMED, ASKED].iter().flat_map(|&key| config.remove_entry(key)),
+                    [PARENT_DIGEST, IS_NAMED, ASKED, KEEPS_FAR_LABELS].iter().flat_map(|&key| config.remove_entry(key)),
                 );
                 parts.extend([("config".into(), config.into()), ("plan".into(), plan)]);
                 complete(&parts, "update a map").map(Task::UpdateGrid)

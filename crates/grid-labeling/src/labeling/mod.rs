@@ -40,16 +40,16 @@ pub struct Note {
 }
 
 /// What a tile takes part in.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Role {
-    /// Everything, with these sides [held](tile::Turn::held).
-    Beside([bool; 4]),
+    /// Everything, with these sides [held](tile::Turn::held), and perhaps with [fixed](tile::Turn::fixed) labels.
+    Beside([bool; 4], Option<crate::proof::Terms>),
     /// Only the tree. Its own pixels are dormant.
     Host,
 }
 
 impl Role {
-    const FREE: Role = Role::Beside([false; 4]);
+    const FREE: Role = Role::Beside([false; 4], None);
 }
 
 /// The most pixels in one tile.
@@ -133,8 +133,8 @@ impl Labeling {
         let Turn { tile, round, directive, packed_state: kept, .. } = turn;
         let (record, inbox, post) = self.split(tile, round, turn.record, turn.inbox);
         let (surroundings, advice) = (turn.partial_sums.surroundings, post.advice(0));
-        let held = if let Role::Beside(held) = role { held } else { [false; 4] };
-        let turn = tile::Turn { tile, round, directive, record, kept, inbox, surroundings, advice, held };
+        let (held, fixed) = if let Role::Beside(held, fixed) = role { (held, fixed) } else { ([false; 4], None) };
+        let turn = tile::Turn { tile, round, directive, record, kept, inbox, surroundings, advice, held, fixed };
         let action = if role == Role::Host { Action::Sleep } else { self.solver.action(&turn) };
         (turn, action, post)
     }

@@ -44,6 +44,8 @@ pub struct Border {
     is_awake: bool,
     /// It asks the neighbour to wake, with so much reach left.
     call: Option<Reach>,
+    /// A change reaches the neighbour, with so much reach left. That is then free to take other labels.
+    change: Option<Reach>,
 }
 
 /// What a tile keeps in its record for itself.
@@ -80,6 +82,7 @@ pub struct Updating {
     policy: UpdatePolicy,
     /// A tile wakes only if all tiles within so many pixels of it are heirs.
     margin: u64,
+    keeps_far_labels: bool,
 }
 
 /// The tiles that take part in an update in which these may wake: they, their neighbours, and the hosts above them.
@@ -102,7 +105,19 @@ impl Updating {
     /// pixels, are only there for what follows the solver.
     pub fn new(mut labeling: Labeling, origin: Origin, parent: Arc<dyn Parent>, margin: u64) -> Updating {
         labeling.solver.hasten();
-        Updating { policy: UpdatePolicy::new(labeling.policy(), origin), labeling, parent, margin }
+        Updating {
+            policy: UpdatePolicy::new(labeling.policy(), origin),
+            labeling,
+            parent,
+            margin,
+            keeps_far_labels: false,
+        }
+    }
+
+    /// For a parent that has converged, but whose proof misses the tolerance, since its job's best bound was of another
+    /// round. Its debtors then only pass messages, and keep their labels unless a change reaches them.
+    pub fn keeping_far_labels(self, keeps_far_labels: bool) -> Updating {
+        Updating { keeps_far_labels, ..self }
     }
 
     /// The reach with which a dormant tile is asked to wake, if it is.
@@ -201,8 +216,12 @@ impl Algorithm for Updating {
         for ((side, _), border) in self.labeling.tiling().neighbours(tile).zip(&turn.inbox) {
             held[side as usize] = !border.is_awake;
         }
-        let is_awake = matches!(turn.record.note.phase, Phase::Awake(_));
-        let role = if is_awake { labeling::Role::Beside(held) } else { labeling::Role::Host };
+        let role = match &mut turn.record.note.phase {
+            Phase::Awake(awake) => {
+                labeling::Role::Beside(held, awake.untouched_terms(&turn.inbox).filter(|_| self.keeps_far_labels))
+            }
+            Phase::Dormant(_) => labeling::Role::Host,
+        };
         let Some(step) = self.labeling.step_as(role, self.inner_turn(&turn), None)? else {
             // A tile that slept might not be asked again.
             return Ok(must_return.then(|| Step::<Self> { record: turn.record, ..Default::default() }));

@@ -30,6 +30,8 @@ const HALVING_VISITS: [u32; 2] = [1, 3];
 pub(super) struct Awake {
     /// Whether its input is not the parent's.
     has_changed: bool,
+    /// With how much reach left a change has come to it, if one has.
+    change: Option<Reach>,
     pub has_visited: bool,
     visits: u32,
     reach: Reach,
@@ -49,6 +51,12 @@ impl Awake {
     /// How often it halves its tolerance. The job goes on only while the woken tiles miss theirs, and then all must help.
     pub fn halvings(&self) -> usize {
         HALVING_VISITS.iter().filter(|&&visits| self.visits >= visits).count()
+    }
+
+    /// Notes the changes that have reached it, and gives the terms of its labels if none has.
+    pub fn untouched_terms(&mut self, inbox: &[Border]) -> Option<Terms> {
+        self.change = inbox.iter().filter_map(|border| border.change).chain(self.change).max();
+        self.change.is_none().then_some(self.terms)
     }
 
     pub fn held_end(&self, side: Side) -> Bytes {
@@ -92,7 +100,10 @@ impl Updating {
             None => record.note.phase = phase.clone(),
         }
         if let Phase::Awake(awake) = &mut record.note.phase {
-            awake.has_changed = matches!(phase, Phase::Awake(before) if before.has_changed);
+            (awake.has_changed, awake.change) = match phase {
+                Phase::Awake(before) => (before.has_changed, before.change),
+                Phase::Dormant(_) => (false, None),
+            };
             awake.reach = Reach::NONE;
         }
         Ok(record)
@@ -169,6 +180,7 @@ impl Updating {
             output::record::<(), ()>(History::default(), Vec::new(), (), 0.0, output::Labels::Solved(&labels)).output;
         record.note.phase = Phase::Awake(Box::new(Awake {
             has_changed: call.is_none(),
+            change: call.is_none().then_some(Reach::FULL),
             has_visited: call.is_some(),
             visits: 0,
             reach: call.unwrap_or(Reach::FULL),
@@ -231,6 +243,7 @@ impl Updating {
             let is_needed = (is_in_debt && gaps[side as usize] > least) || !directive.halvings.is_empty();
             let is_called = is_needed && statement.held[side as usize].is_some() && !border.labeling.seam.is_waiting;
             border.call = awake.reach.across(side, tiling, old.proof.is_flat).filter(|_| is_called);
+            border.change = awake.change.and_then(|reach| reach.across(side, tiling, old.proof.is_flat));
         }
         Ok(())
     }

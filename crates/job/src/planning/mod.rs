@@ -20,7 +20,7 @@ use seamline_raster::{Legend, Stamps, side_by_side, together};
 
 use crate::model::{InputLayer, Packed, Role};
 use crate::output::{Corner, Index, PublishedLabels, RESULT, Tree, check_unedited, corner_of, missing_digest};
-use crate::update::{IS_NAMED, PARENT_DIGEST, Plan, TileSet, UPDATE};
+use crate::update::{IS_NAMED, KEEPS_FAR_LABELS, PARENT_DIGEST, Plan, TileSet, UPDATE};
 use crate::{BLOB_BYTES_MAX, Beginning, Focus, Goal, Model, Settings, Task};
 pub use named::Change;
 pub use series::plan_series_update;
@@ -174,6 +174,8 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     // The release that has brought this mark has also let the classes' codes count in a report's digest.
     settings.extend((!index.keeps_masks).then(|| (PARENT_DIGEST.into(), reported.to_string().into())));
     settings.extend(is_named.then(|| (IS_NAMED.into(), true.into())));
+    let keeps_far_labels = index.status == Some(Status::Converged) && !debtors.is_empty() && !is_outdated;
+    settings.extend(keeps_far_labels.then(|| (KEEPS_FAR_LABELS.into(), true.into())));
     let (blobs, lacks_versions) = (batches.concat(), index.layers.is_none());
     Ok((model, Planned { settings, blobs, undone_pins, is_outdated, lacks_versions }))
 }

@@ -28,6 +28,9 @@ pub(crate) const PARENT_DIGEST: &str = "parent_digest";
 /// That of [`Update::is_named`].
 pub(crate) const IS_NAMED: &str = "is_named";
 
+/// That of [`Update::keeps_far_labels`].
+pub(crate) const KEEPS_FAR_LABELS: &str = "keeps_far_labels";
+
 const BATCHES_KEPT: usize = 4;
 
 /// The key of a request's settings that has its [`Asked`].
@@ -56,6 +59,9 @@ pub struct Update {
     pub(crate) is_named: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) asked: Option<Asked>,
+    /// See [`Updating::keeping_far_labels`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) keeps_far_labels: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,6 +109,7 @@ impl Update {
         settings.extend(self.parent_digest.clone().map(|digest| (PARENT_DIGEST.into(), digest.into())));
         settings.extend(self.asked.as_ref().map(|asked| (ASKED.into(), serde_json::json!(asked))));
         settings.extend(self.is_named.then(|| (IS_NAMED.into(), true.into())));
+        settings.extend(self.keeps_far_labels.then(|| (KEEPS_FAR_LABELS.into(), true.into())));
         settings
     }
 
@@ -139,7 +146,8 @@ impl Update {
         if ![members, heirs, suspects].iter().all(|set| set.is_within(tiles)) || members.count() == 0 || *batch == 0 {
             return Err(senseless());
         }
-        Ok(Updating::new(labeling, self.plan.origin, self.inheritances(fetch), map.merging_reach()))
+        let updating = Updating::new(labeling, self.plan.origin, self.inheritances(fetch), map.merging_reach());
+        Ok(updating.keeping_far_labels(self.keeps_far_labels))
     }
 
     pub(crate) fn inheritances(&self, fetch: FetchBlob) -> Arc<dyn Parent> {

@@ -61,6 +61,8 @@ pub(crate) struct Turn<'a> {
     pub advice: Option<Bytes>,
     /// In an update, the sides beyond which the tile is dormant, so that its end and its labels are given.
     pub held: [bool; 4],
+    /// In an update, the terms of its labels if it must keep those, and only works on the bound.
+    pub fixed: Option<crate::proof::Terms>,
 }
 
 /// What a round leaves, unless the tile sleeps.

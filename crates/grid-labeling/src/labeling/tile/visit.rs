@@ -84,11 +84,21 @@ impl<'a, W: Word> Task<'a, W> {
     pub(super) fn visit(self, visit: Visit, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
         let plan = self.plan(visit)?;
         let mut outcome = if visit == Visit::First { self.solve_first(&plan)? } else { self.solve_again(&plan)? };
+        let found = self.restore_fixed_labels(&mut outcome.solved)?;
         let proof = self.proof(&plan, &outcome);
         if let Some(certificate) = certificate.filter(|_| proof.is_new) {
             outcome.inside.certify(certificate)?;
         }
-        self.leave(&plan, outcome, proof)
+        self.leave(&plan, outcome, proof, found)
+    }
+
+    /// If its labels are fixed, it gives those that the visit has found instead.
+    fn restore_fixed_labels(&self, solved: &mut Solved) -> Result<Option<Vec<Label>>, InputError> {
+        let Some(terms) = self.turn.fixed else { return Ok(None) };
+        let labels = decode_labels(&self.turn.record.output, self.rect).ok_or_else(|| self.damaged())?;
+        let energy = ((terms.energy - terms.remainder) << self.solver.units.shift) as i64;
+        (solved.gap, solved.energy) = ((solved.gap + energy - solved.energy).max(0), energy);
+        Ok(Some(std::mem::replace(&mut solved.labels, labels)))
     }
 
     /// What a first visit would leave of a tile that is known to have no data.
@@ -246,12 +256,22 @@ impl<'a, W: Word> Task<'a, W> {
         if worth(&new) + share(SETBACK * plan.tolerance, solved.energy) < worth(&old) { old } else { new }
     }
 
-    fn leave(&self, plan: &Plan<W>, outcome: Outcome<'_, W>, proof: Proof) -> Result<Step, InputError> {
+    fn leave(
+        &self,
+        plan: &Plan<W>,
+        outcome: Outcome<'_, W>,
+        proof: Proof,
+        found: Option<Vec<Label>>,
+    ) -> Result<Step, InputError> {
         let keeps_messages = self.keeps_messages(plan, &outcome);
         let Outcome { inside, solved, blocks, flat } = outcome;
         let mut kept = Kept::default();
         if keeps_messages {
-            kept = inside.keep(&solved.labels, &blocks.near(), limits::kept_bytes(self.rect.area()));
+            kept = inside.keep(
+                found.as_ref().unwrap_or(&solved.labels),
+                &blocks.near(),
+                limits::kept_bytes(self.rect.area()),
+            );
         }
         let standing = Standing { flat, ..self.standing_after(plan.visit) };
         let record = self.record(
@@ -353,7 +373,10 @@ impl<'a, W: Word> Task<'a, W> {
         note: Note,
         proof: Proof,
     ) -> Result<Record, InputError> {
-        let remainder = self.solver.in_units(inside.remainder(&solved.labels)?);
+        let remainder = match self.turn.fixed {
+            Some(terms) => (terms.remainder << self.solver.units.shift) as i64,
+            None => self.solver.in_units(inside.remainder(&solved.labels)?),
+        };
         let owed_remainder = owed(remainder, plan.tolerance, solved.energy);
         let energy = solved.energy + owed_remainder;
         let mut balance = Balance { gap: energy - proof.bound, energy };

@@ -3,7 +3,7 @@
 //! A file's blocks are seldom our tiles, and a tile also reads a strip of each neighbour. So a block is decoded for the
 //! first tile that touches it, and must then wait for its own tiles. Tiles run in the order of their numbers, which
 //! halve the map again and again, so what has waited longest is also what is needed last. Each entry has a [`Class`], which
-//! says how soon it goes. Within a class, the one that was used least recently goes first.
+//! says how soon it goes. Within a class, the one that was used least recently goes first, but for a [`Class::LaterCopy`].
 //!
 //! It never drops the few entries that a tile is [reading](Key::note_reading). A block that is decoded for one strip
 //! would otherwise push out the other's, row after row.
@@ -97,9 +97,10 @@ pub(crate) enum Held {
 pub(crate) enum Class {
     /// It has been read whole, by tiles that will not read it again. It goes first.
     Spent,
-    /// It saves a tile some decoding in a later round. It goes next, and is never spilled.
+    /// It may save a tile some work in a later round. It goes next, and is never spilled.
     Shortcut,
-    /// It saves a tile a request in a later round. It goes before any other copy, since it can be spilled.
+    /// It saves a tile a request in a later round. It goes before any other copy, since it can be spilled. The newest goes
+    /// first: that round has the same order as this one, and would push out each of the last before it got to them.
     LaterCopy,
     /// It saves a tile a request. Copies get [more room](COPY_BYTES_PER_DECODED_BYTE) than the entries that wait.
     Copy,
@@ -264,7 +265,7 @@ impl Drop for Owner {
 
 impl Key {
     pub fn get<T: Value>(self) -> Option<Arc<T>> {
-        let value: Arc<dyn Any + Send + Sync> = cache().change(self, |_| ())?.value.clone();
+        let value: Arc<dyn Any + Send + Sync> = cache().note_use(self)?.value.clone();
         value.downcast().ok()
     }
 
@@ -291,7 +292,7 @@ impl Key {
 
     /// Whoever asks will soon want it, so this counts as a use.
     pub fn is_there(self) -> bool {
-        cache().change(self, |_| ()).is_some()
+        cache().note_use(self).is_some()
     }
 
     /// Whether some thread is at the work of this name.
@@ -529,6 +530,15 @@ impl Cache {
         self.entries.get(&key)
     }
 
+    /// A copy for a later round keeps its place, since the newest of those go first.
+    fn note_use(&mut self, key: Key) -> Option<&Entry> {
+        if self.entries.get(&key)?.class == Class::LaterCopy {
+            self.entries.get(&key)
+        } else {
+            self.change(key, |_| ())
+        }
+    }
+
     fn stop_reading(&mut self, key: Key) {
         self.change(key, |entry| entry.is_being_read = false);
     }
@@ -555,8 +565,9 @@ impl Cache {
             } else {
                 return pushed_out;
             };
-            let (_, &oldest) = self.queues[class as usize].keys.first_key_value().expect("it has bytes");
-            pushed_out.extend(self.remove(oldest));
+            let mut keys = self.queues[class as usize].keys.values();
+            let &first = if class == Class::LaterCopy { keys.next_back() } else { keys.next() }.expect("it has bytes");
+            pushed_out.extend(self.remove(first));
         }
     }
 }
@@ -588,5 +599,17 @@ mod tests {
             cache.trim(wanted);
             assert_eq!(cache.entries.keys().map(|key| key.1).collect::<Vec<_>>(), left);
         }
+    }
+
+    #[test]
+    fn of_more_copies_than_fit_a_later_round_finds_the_first() {
+        let mut cache = Cache { visits: 1, granted: 4000, ..Cache::new() };
+        for number in 0..20 {
+            let entry = Entry { value: Arc::new(()), bytes: 1000, class: LaterCopy, is_being_read: false, used: 0 };
+            cache.note_use(Key(0, 0, [0; 4]));
+            cache.trim(entry.bytes);
+            cache.insert(Key(0, number, [0; 4]), entry);
+        }
+        assert_eq!(cache.entries.keys().map(|key| key.1).collect::<Vec<_>>(), [0, 1, 2, 19]);
     }
 }

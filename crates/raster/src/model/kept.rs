@@ -73,7 +73,7 @@ impl Visit {
             if will_return {
                 origin.keep();
             } else if round > 1 {
-                origin.leave();
+                origin.release(planes.as_ref().map_or(0, |(_, entry)| entry.rect.area()));
             }
         }
         let is_worth_it = |entry: &Entry| entry.planes.bytes() <= PIXEL_BYTES_MAX * entry.rect.area();

@@ -273,6 +273,12 @@ impl<D: Decoder> Stored for Blocks<D> {
             };
         !is_here
     }
+
+    fn spare(&self, block: Rect, started: planner::Started, bytes: u64) {
+        if self.is_cached() && self.is_missing(block) {
+            copies::spare(&self.block_store, block, started, bytes);
+        }
+    }
 }
 
 impl<D: Decoder> Blocks<D> {

@@ -3,17 +3,20 @@
 //! No form of the input is more compact, and yet a node has room for only a part of what it reads. So a copy stays in the
 //! [cache](crate::cache) only as long as something that was decoded from it holds its [`Origin`]. It stays longer if that
 //! is pushed out unread, or if a tile expects to return. Only for such a tile is it ever written to the scratch space.
+//!
+//! A tile that wakes on another node than before has no copy there. Its [run](super::planner) brings the blocks between
+//! those of this round too, and they wait as [spares](spare) for the next.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use seamline_model::Rect;
 
 use super::BlockStore;
 use super::fetching::MANY_REQUESTS;
-use super::planner::Packed;
+use super::planner::{Packed, Started};
 use crate::cache::{Class, Key, Value};
 
 thread_local!(static USED: RefCell<Option<Origins>> = const { RefCell::new(None) });
@@ -24,6 +27,7 @@ pub(crate) type Origins = Vec<Arc<Origin>>;
 /// A hold on the copy of one block.
 pub(crate) struct Origin {
     key: Key,
+    pixels: usize,
     is_kept: AtomicBool,
     /// Whether its tile takes so many requests that the copy stays in any memory that is spare.
     is_dear: bool,
@@ -36,9 +40,25 @@ struct Copy {
     spill: Box<dyn Fn(&Packed) + Send + Sync>,
 }
 
+/// In the place of a copy, a block that no reader has had yet. It may still be on its way, so it is never spilled.
+struct Spare(Mutex<Option<Started>>);
+
 /// The copy of a block, from memory or from the scratch space.
 pub(super) fn find(store: &BlockStore, block: Rect) -> Option<Packed> {
-    store.copy_key(block).get::<Copy>().map(|copy| copy.packed.clone()).or_else(|| store.read_packed(block))
+    let key = store.copy_key(block);
+    let spared = || {
+        let started = key.get::<Spare>()?.0.lock().unwrap().take()?;
+        // If it has failed, its reader fetches it again and will see why.
+        let packed = started.wait().ok();
+        key.remove();
+        packed
+    };
+    key.get::<Copy>().map(|copy| copy.packed.clone()).or_else(spared).or_else(|| store.read_packed(block))
+}
+
+/// Keeps a block that will take so many bytes, for a tile that will probably wake in the next round.
+pub(super) fn spare(store: &BlockStore, block: Rect, started: Started, bytes: u64) {
+    store.copy_key(block).put_as(Class::LaterCopy, Arc::new(Spare(Some(started).into())), bytes);
 }
 
 pub(super) fn exists(store: &BlockStore, block: Rect) -> bool {
@@ -51,6 +71,7 @@ pub(super) fn hold(store: &BlockStore, block: Rect, packed: &Packed) {
     if bytes > 0 && USED.with_borrow(Option::is_some) {
         let origin = Arc::new(Origin {
             key,
+            pixels: block.area(),
             is_dear: store.layers() >= MANY_REQUESTS,
             is_kept: key.get::<Copy>().is_some_and(|copy| copy.is_wanted.load(Ordering::Relaxed)).into(),
         });
@@ -104,7 +125,17 @@ impl Origin {
         self.is_kept.store(self.key.is_there(), Ordering::Relaxed);
     }
 
-    /// The same, and then in the scratch space.
+    /// The same once a tile of so many pixels has returned, and does not expect to again. Unless the block is larger, and so
+    /// has other tiles, it then gives way to the copies that are wanted.
+    pub fn release(&self, tile_pixels: usize) {
+        self.leave();
+        if self.pixels <= tile_pixels {
+            self.key.get::<Copy>().inspect(|copy| copy.is_wanted.store(false, Ordering::Relaxed));
+            self.key.set_class(Class::Shortcut);
+        }
+    }
+
+    /// Leaves it in memory, and then in the scratch space.
     pub fn keep(&self) {
         self.leave();
         self.key.get::<Copy>().inspect(|copy| copy.is_wanted.store(true, Ordering::Relaxed));
@@ -121,6 +152,8 @@ impl Drop for Origin {
         }
     }
 }
+
+impl Value for Spare {}
 
 impl Value for Copy {
     fn spill(&self) {

@@ -27,8 +27,8 @@ use seamline_io::pulse::{self, Meter, Pulse};
 use seamline_model::{InputError, Rect};
 
 use crate::cache;
-pub(super) use chunks::{Chunk, Packed, fetch_chunks};
-use chunks::{Started, bytes_of};
+use chunks::bytes_of;
+pub(super) use chunks::{Chunk, Packed, Started, fetch_chunks};
 pub use intents::Intent;
 use intents::Intents;
 pub(super) use intents::foresee;
@@ -97,6 +97,9 @@ pub(super) trait Stored: Send + Sync {
 
     /// Whether no reader has the block in some form, or is at it.
     fn is_missing(&self, block: Rect) -> bool;
+
+    /// Takes a block of so many bytes that a run has brought along, though no tile wants it yet.
+    fn spare(&self, _block: Rect, _started: Started, _bytes: u64) {}
 }
 
 /// The parts of the cache that the planner may fill.
@@ -248,12 +251,14 @@ pub(super) fn is_due_and_started(key: Key) -> bool {
 /// Fetches a block for its reader, who could not [`take`] it, and with it a run.
 pub(super) fn fetch(file: &dyn Stored, block: Rect) -> Result<Packed, InputError> {
     let mut run = run_around(file, block)?.into_iter();
-    let own = run.next().expect("a run begins with its block").chunks;
+    let Located { chunks: own, bridge, .. } = run.next().expect("a run begins with its block");
     if run.len() == 0 {
         return fetch_chunks(own);
     }
     // Other readers will wait for these requests, so their signs of life are not this reader's alone.
-    start(queue(), file, Some(own), run, Pulse::default()).expect("it was given").wait()
+    start(queue(), file, Some(Located { block, chunks: own, bridge }), run, Pulse::default())
+        .expect("it was given")
+        .wait()
 }
 
 /// Drops the blocks of a raster that is closed.
@@ -373,12 +378,13 @@ fn run_around(file: &dyn Stored, block: Rect) -> Result<Vec<Located>, InputError
 fn start(
     mut queue: MutexGuard<Queue>,
     file: &dyn Stored,
-    own: Option<Vec<Chunk>>,
+    own: Option<Located>,
     run: impl Iterator<Item = Located>,
     signs: Pulse,
 ) -> Option<Started> {
     let (budget, mut claimed, mut blocks, mut replaced) = (Budget::now(), Vec::new(), Vec::new(), Vec::new());
-    let mut bridges = Vec::new();
+    let (own, bridges) = own.map(|own| (own.chunks, own.bridge)).unzip();
+    let mut bridges = bridges.unwrap_or_default();
     for Located { block, chunks, bridge } in run {
         let (key, bytes) = (file.key(block), bytes_of(&chunks) + CHUNK_OVERHEAD_BYTES * chunks.len() as u64);
         let has_room = match queue.blocks.get(&key).map(|entry| &entry.phase) {
@@ -397,17 +403,26 @@ fn start(
             queue.insert(key, Entry { bytes, phase: Phase::Starting(signs.clone()), ..entry });
         }
     }
+    let spare = |(block, chunks): &(Rect, Vec<Chunk>)| {
+        let bytes = bytes_of(chunks) + CHUNK_OVERHEAD_BYTES * chunks.len() as u64;
+        (!queue.blocks.contains_key(&file.key(*block))).then_some((*block, bytes))
+    };
+    let spares = Vec::from_iter(bridges.iter().map(spare));
     go_on(queue);
     cache::make_room();
 
     let (claimed, has_own) = (Arc::<[(Key, u64)]>::from(claimed), own.is_some());
-    blocks.push(bridges);
+    blocks.extend(bridges.into_iter().map(|(_, chunks)| chunks));
     blocks.extend(own);
     let entries = claimed.clone();
     let on_arrival = move |block: usize, spare: u64| entries.get(block).into_iter().for_each(|&it| shrink(it, spare));
     let mut started = signs.during(|| chunks::start(blocks, on_arrival));
     let own = started.pop_if(|_| has_own);
-    started.truncate(claimed.len());
+    for (spare, started) in spares.into_iter().zip(started.split_off(claimed.len())) {
+        if let Some((block, bytes)) = spare {
+            file.spare(block, started, bytes);
+        }
+    }
 
     let (mut queue, mut unwanted) = (self::queue(), Vec::new());
     for ((key, id), started) in claimed.iter().zip(started) {
@@ -532,20 +547,22 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Mutex;
+
     use seamline_store::{Object, Place};
 
     use super::*;
 
     const BLOCK_BYTES: u64 = 40 << 10;
 
-    /// A raster that is a row of blocks of one pixel, each of which repeats its number.
+    /// A raster that is a row of blocks of one pixel, each of which repeats its number, and those that it was spared.
     #[derive(Clone)]
-    struct Row(u64, Arc<Object>);
+    struct Row(u64, Arc<Object>, Arc<Mutex<Vec<(u64, Started)>>>);
 
     impl Row {
         fn new(raster: u64, file: &tempfile::NamedTempFile) -> Row {
-            std::fs::write(file, Vec::from_iter((0..11 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
-            Row(raster, Place::Path(file.path().into()).open().unwrap().unwrap().into())
+            std::fs::write(file, Vec::from_iter((0..15 * BLOCK_BYTES).map(|i| (i / BLOCK_BYTES) as u8))).unwrap();
+            Row(raster, Place::Path(file.path().into()).open().unwrap().unwrap().into(), Arc::default())
         }
     }
 
@@ -579,11 +596,15 @@ mod tests {
         }
 
         fn stored_beside(&self, Rect { left, .. }: Rect, is_forward: bool) -> Option<Rect> {
-            left.checked_add_signed(if is_forward { 1 } else { -1 }).filter(|&left| left < 11).map(block)
+            left.checked_add_signed(if is_forward { 1 } else { -1 }).filter(|&left| left < 15).map(block)
         }
 
-        fn is_missing(&self, _: Rect) -> bool {
-            true
+        fn is_missing(&self, block: Rect) -> bool {
+            block.left > 0
+        }
+
+        fn spare(&self, block: Rect, started: Started, _: u64) {
+            self.2.lock().unwrap().push((block.left, started));
         }
     }
 
@@ -594,14 +615,16 @@ mod tests {
         let first_byte = |packed: Packed| packed[0].as_ref().unwrap()[0];
         let taken = |left| take(row.key(block(left))).map(first_byte);
         let intent = |left| Some(Intent::new(|| foresee(row.key(block(left)).0, block(left))));
-        let mut intents = [0, 1, 2, 3, 4, 5, 7, 10].map(intent);
+        let mut intents = [0, 1, 2, 3, 4, 5, 7, 10, 14].map(intent);
 
         assert_eq!([taken(0), taken(2)], [None, None]);
         assert_eq!(fetch(&row, block(2)).map(first_byte), Ok(2));
         intents[4] = None;
-        // 0 had been read, and the tile of 4 has gone. The run steps over 6, but 8 and 9 together end it.
-        let expected = [None, Some(1), Some(3), None, Some(5), None, Some(7), None, None, None];
-        assert_eq!([0, 1, 3, 4, 5, 6, 7, 8, 9, 10].map(taken), expected);
+        // 0 had been read, and the tile of 4 has gone. The run steps over 6, and over 8 and 9, but 11 to 13 together end it.
+        assert_eq!(Vec::from_iter((0..15).filter_map(taken)), [1, 3, 5, 7, 10]);
+        let spared = std::mem::take(&mut *row.2.lock().unwrap()).into_iter();
+        let spared = spared.map(|(left, started)| (left, first_byte(started.wait().unwrap())));
+        assert_eq!(Vec::from_iter(spared), [6, 8, 9, 11].map(|left| (left, left as u8)));
     }
 
     #[test]
@@ -611,18 +634,18 @@ mod tests {
         let key = |left| row.key(block(left));
         offer(key(0), || Arc::new(row.clone()));
         // They lie too far apart for a run.
-        let mut intents = [0, 3, 6, 9].map(|left| Some(Intent::new(|| foresee(row.0, block(left)))));
+        let mut intents = [0, 4, 8, 12].map(|left| Some(Intent::new(|| foresee(row.0, block(left)))));
         intents[0].as_ref().unwrap().note_due();
         scout::note_wait(Duration::from_secs(1), 1 << 30);
         let began = Instant::now();
-        while !queue().blocks.get(&key(9)).is_some_and(|entry| matches!(entry.phase, Phase::Started(_))) {
+        while !queue().blocks.get(&key(12)).is_some_and(|entry| matches!(entry.phase, Phase::Started(_))) {
             assert!(began.elapsed() < Duration::from_secs(300), "the scout does not come");
             go_on(queue());
             std::thread::sleep(Duration::from_millis(1));
         }
         intents[2] = None;
         let taken = |left| take(key(left)).map(|packed| packed[0].as_ref().unwrap()[0]);
-        assert_eq!([0, 3, 4, 6, 9].map(taken), [None, Some(3), None, None, Some(9)]);
+        assert_eq!([0, 4, 5, 8, 12].map(taken), [None, Some(4), None, None, Some(12)]);
     }
 
     #[test]

@@ -16,16 +16,19 @@ const STEPS_MAX: usize = 4096;
 /// A block that is no larger is fetched even for a tile that may go to another node, since its request costs far more.
 const CHEAP_BYTES: u64 = 64 << 10;
 
-/// A run takes one block that nobody wants along, if that is no larger than this. Later rounds wake every other tile, and a
-/// request costs as much as tens of megabytes.
+/// A run takes blocks that nobody wants along, if together they are no larger than this. Later rounds wake every other tile,
+/// and a request costs as much as tens of megabytes.
 const BRIDGE_BYTES_MAX: u64 = 1 << 20;
+/// Two squares of one colour follow each other in Morton order, and from one row to the next.
+const BRIDGE_BLOCKS_MAX: usize = 2;
 
 /// A block, and where it lies.
 pub(super) struct Located {
     pub block: Rect,
     pub chunks: Vec<Chunk>,
-    /// What lies between it and the rest of its run. That is fetched only to keep the request in one piece.
-    pub bridge: Vec<Chunk>,
+    /// The blocks between it and the rest of its run, which keep the request in one piece. They are [spared](Stored::spare)
+    /// for the next round, which wakes the tiles in between. So is one more at each end of such a run.
+    pub bridge: Vec<(Rect, Vec<Chunk>)>,
 }
 
 /// The run around a block, which comes first. The others follow in the order in which they are worth having, and take no more
@@ -42,10 +45,10 @@ pub(super) fn around(
     let requests = requests_for(&first.chunks) as u64;
     let (start, mut bytes, mut pixels) = (first.block, bytes_of(&first.chunks), first.block.area() as u64);
     let held_max = bytes.saturating_add(room);
-    let mut run = vec![first];
+    let (mut run, mut is_chequered) = (vec![first], false);
     for is_forward in [true, false].into_iter().filter(|_| requests > 0) {
         let beside = |&block: &Rect| file.stored_beside(block, is_forward);
-        let (mut skipped, mut gap_bytes, mut bridge) = (0, 0, Vec::new());
+        let (mut skipped, mut gap_bytes, mut bridge, mut last) = (0, 0, Vec::new(), 0);
         for block in std::iter::successors(beside(&start), beside).take(STEPS_MAX) {
             // Its own reader will see why.
             let Ok(chunks) = file.locate(block) else { break };
@@ -62,18 +65,21 @@ pub(super) fn around(
                 if bytes > requests * REQUEST_BYTES_MAX || bytes.saturating_add(overhead) > held_max {
                     return run;
                 }
+                is_chequered |= bridge.iter().any(|&(block, _)| file.is_missing(block));
                 run.push(Located { block, chunks, bridge: std::mem::take(&mut bridge) });
-                (skipped, gap_bytes) = (0, 0);
+                (skipped, gap_bytes, last) = (0, 0, run.len() - 1);
             } else {
                 (skipped, gap_bytes) = (skipped + 1, gap_bytes + own_bytes);
-                if skipped <= SKIPPED_MAX && gap_bytes <= requests * GAP_BYTES_MAX {
-                    continue;
-                } else if skipped > 1 || gap_bytes > BRIDGE_BYTES_MAX {
+                let is_gap = skipped <= SKIPPED_MAX && gap_bytes <= requests * GAP_BYTES_MAX;
+                if !is_gap && (skipped > BRIDGE_BLOCKS_MAX || gap_bytes > BRIDGE_BYTES_MAX) {
                     break;
                 }
-                bridge = chunks;
+                bridge.extend((own_bytes > 0 && skipped <= BRIDGE_BLOCKS_MAX).then_some((block, chunks)));
             }
         }
+        run[last]
+            .bridge
+            .extend(bridge.into_iter().take(1).filter(|&(block, _)| is_chequered && file.is_missing(block)));
     }
     run
 }

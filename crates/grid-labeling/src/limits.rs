@@ -105,7 +105,7 @@ impl<'a, W: Word> Limits<'a, W> {
         let planes = self.blocks() * EDGE * EDGE * self.plane_bytes;
         let costs = (3 * cells.cells() + 2 * (cells.rows + cells.columns)) * self.lanes * size_of::<f32>();
         2 * seams * self.lanes * size_of::<W>()
-            + (planes + costs).max(cells::workspace_bytes(cells.faces(), self.cell_lanes()))
+            + (planes + costs).max(cells::workspace_bytes(cells.faces(), cells, self.cell_lanes()))
     }
 
     /// A node of the tree holds its children's summaries, and solves them. No level has more cells than the first.
@@ -118,7 +118,7 @@ impl<'a, W: Word> Limits<'a, W> {
         // A large area has few lanes.
         let solving = |lanes: usize| {
             let most = if lanes > 8 { LANES_IN_ALL / lanes + lattice.rows + lattice.columns } else { cells };
-            cells::workspace_bytes(cells.min(most), lanes.min(self.cell_lanes()))
+            cells::workspace_bytes(cells.min(most), lattice, lanes.min(self.cell_lanes()))
         };
         summaries + [8, 16, 32].map(solving).into_iter().fold(0, usize::max)
     }

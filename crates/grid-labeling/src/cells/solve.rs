@@ -3,8 +3,8 @@
 use seamline_model::{LABELS_MAX, Label, Side};
 use seamline_wavefront::moves::{Cut, Terms, fuse_by_cut, move_to};
 
-use super::chains::{Chains, Pace, node_bytes};
-use super::{Cells, Distances, Flows};
+use super::chains::{self, Chains, Pace};
+use super::{Cells, Distances, Flows, Lattice};
 
 const FACTOR: usize = 4;
 
@@ -33,14 +33,15 @@ pub(crate) struct Goal<'a> {
     pub steering: Option<&'a dyn Fn() -> Flows>,
 }
 
-/// The most that [`solve`] holds, with its cells and flows.
-pub(crate) fn workspace_bytes(cells: usize, lanes: usize) -> usize {
+/// The most that [`solve`] holds, with its cells and flows, for so many cells within a lattice.
+pub(crate) fn workspace_bytes(cells: usize, lattice: Lattice, lanes: usize) -> usize {
     const MOVE_BYTES: usize = 128;
     /// A cell's area, faces, place, number and labels.
     const SUNDRY_BYTES: usize = 40;
     let lanes = lanes.next_power_of_two().max(4);
     let words = lanes * size_of::<f32>();
-    cells * (node_bytes(lanes).max(MOVE_BYTES + 2 * words) + 3 * words + SUNDRY_BYTES)
+    let moving = cells * (MOVE_BYTES + 2 * words);
+    chains::bytes_max(cells, lattice, lanes).max(moving) + cells * (3 * words + SUNDRY_BYTES)
 }
 
 /// Finds the flows inside the rim for those on it, and returns each cell's label if labels are wanted.
@@ -58,12 +59,7 @@ pub(crate) fn solve(cells: &Cells, flows: &mut Flows, goal: Goal<'_>) -> Vec<Lab
                 .push(lattice.places().map(|(y, x)| labels[merged.lattice.cell((y / FACTOR, x / FACTOR))]).collect());
         }
     }
-    proposals.push(match cells.lanes() {
-        ..=4 => sweep::<4>(cells, flows, &goal),
-        5..=8 => sweep::<8>(cells, flows, &goal),
-        9..=16 => sweep::<16>(cells, flows, &goal),
-        _ => sweep::<32>(cells, flows, &goal),
-    });
+    proposals.push(sweep(cells, flows, &goal));
     proposals.retain(|labels| !labels.is_empty());
     if !goal.wants_labels {
         return Vec::new();
@@ -73,20 +69,15 @@ pub(crate) fn solve(cells: &Cells, flows: &mut Flows, goal: Goal<'_>) -> Vec<Lab
 }
 
 /// Improves the flows, and returns a labeling that is read off them if one is wanted.
-fn sweep<const L: usize>(cells: &Cells, flows: &mut Flows, goal: &Goal<'_>) -> Vec<Label> {
-    let mut chains = Chains::<L>::new(cells, goal.distances, flows);
+fn sweep(cells: &Cells, flows: &mut Flows, goal: &Goal<'_>) -> Vec<Label> {
+    let mut chains = Chains::new(cells, goal.distances, flows);
     let enough = goal.precision * cells.areas.iter().map(|&area| f64::from(area)).sum::<f64>();
     let mut best = f64::MIN;
-    chains.sweep(None);
     for _ in 0..LOOKS_MAX {
-        (0..SWEEPS).for_each(|_| chains.sweep(Some(PACE)));
-        chains.sweep(None);
-        let bound = chains.bound();
+        chains.sweep(SWEEPS, PACE);
+        let bound = chains.look(best, flows);
         let gain = bound - best;
-        if gain >= 0.0 {
-            chains.write_flows(flows);
-            best = bound;
-        }
+        best = best.max(bound);
         if gain.abs() <= enough {
             break;
         }

@@ -5,6 +5,7 @@
 //! pixels make the flat area. All others are held at their labels, and are its *shore*.
 
 use std::array::from_fn;
+use std::cell::OnceCell;
 
 use bytes::Bytes;
 use seamline_model::planes::{AREA, Block, Costs, Plane};
@@ -176,6 +177,8 @@ pub(crate) struct Flats<'a> {
     is_free: Vec<bool>,
     /// The free pixels of each block.
     counts: Vec<u16>,
+    /// Each block's [edge](Flats::edge), once it is known.
+    edges: Vec<OnceCell<f32>>,
     /// Those that tie anywhere.
     tied: Labels,
 }
@@ -193,7 +196,8 @@ impl<'a> Flats<'a> {
         let (pixels, lattice) = (Lattice { rows: height, columns: width }, blocks.lattice);
         let (is_free, counts) = (vec![false; pixels.cells()], vec![0; lattice.cells()]);
         let costs = planes.costs(scale.shift, scale.isa);
-        let mut flats = Flats { scale, planes, costs, pixels, labels, is_free, counts, tied: Labels::default() };
+        let edges = vec![OnceCell::new(); lattice.cells()];
+        let mut flats = Flats { scale, planes, costs, pixels, labels, is_free, counts, edges, tied: Labels::default() };
         for side in Side::ALL {
             for (pixel, _) in pixels.along(side).zip(&openings[side as usize]).filter(|&(_, &is_open)| is_open) {
                 flats.counts[lattice.cell((pixel.0 / EDGE, pixel.1 / EDGE))] = 1;
@@ -262,17 +266,26 @@ impl<'a> Flats<'a> {
 
     /// What a block's edges to the right charge for a usual change of label, on average and in words.
     fn edge(&self, block: (usize, usize)) -> f32 {
-        let (mut sum, mut count) = (0, 0);
-        vectorised!(self.scale.isa, _S => for (_, pixels) in self.rows(block) {
-            let across = &self.planes.across[pixels.start + pixels.start / self.pixels.columns + 1..][..pixels.len()];
-            for strengths in [across, &self.planes.along[pixels]] {
-                let padded = || from_fn(|i| strengths.get(i).copied().unwrap_or(0));
-                let strengths: [u32; EDGE] = strengths.try_into().unwrap_or_else(|_| padded());
-                sum += u64::from(strengths.iter().sum::<u32>());
-                count += strengths.iter().map(|&strength| strength.min(1)).sum::<u32>();
-            }
-        });
-        sum as f32 / count.max(1) as f32 * self.scale.strength * self.scale.usual / self.scale.word
+        *self.edges[self.pixels.merged(EDGE).cell(block)].get_or_init(|| {
+            // No column of a block has more than fits in a word.
+            let (mut sums, mut counts) = ([[0u32; EDGE]; 2], [0u32; EDGE]);
+            vectorised!(self.scale.isa, _S => for ((_, pixels), y) in self.rows(block).zip(block.0 * EDGE..) {
+                let across = &self.planes.across[pixels.start + y + 1..][..pixels.len()];
+                for (strengths, sums) in [across, &self.planes.along[pixels]].into_iter().zip(&mut sums) {
+                    let mut padded = [0; EDGE];
+                    let strengths = strengths.first_chunk().unwrap_or_else(|| {
+                        padded[..strengths.len()].copy_from_slice(strengths);
+                        &padded
+                    });
+                    for x in 0..EDGE {
+                        (sums[x], counts[x]) = (sums[x] + strengths[x], counts[x] + strengths[x].min(1));
+                    }
+                }
+            });
+            let sum: u64 = sums.as_flattened().iter().map(|&sum| u64::from(sum)).sum();
+            let count = counts.iter().sum::<u32>().max(1);
+            sum as f32 / count as f32 * self.scale.strength * self.scale.usual / self.scale.word
+        })
     }
 
     /// Visits the clipped costs of the `wanted` pixels of a block: once for all the labels that are not in play, and

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use seamline_model::Side;
+
 const NONE: u32 = u32::MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +105,7 @@ impl Cut {
 
     /// The fewest pixels that take in a minimum cut.
     pub(super) fn solve(&mut self) -> impl Iterator<Item = usize> {
+        self.pass_on();
         for node in 0..self.nodes.len() {
             if self.nodes[node].excess != 0 {
                 self.nodes[node].tree = if self.nodes[node].excess > 0 { Tree::Source } else { Tree::Sink };
@@ -120,6 +123,22 @@ impl Cut {
             self.nodes[node].is_active = false;
         }
         self.nodes.iter().filter(|node| node.tree == Tree::Sink).map(|node| node.pixel as usize)
+    }
+
+    /// Has each node pass its excess on to the right and downwards, as far as the arcs have room. That changes the cost of no
+    /// cut. In a flat area the excesses are small beside the arcs, and most then cancel without any search.
+    fn pass_on(&mut self) {
+        for node in 0..self.nodes.len() {
+            for side in [Side::Right as usize, Side::Bottom as usize] {
+                let Node { excess, beside, room, .. } = &self.nodes[node];
+                let other = beside[side] as usize;
+                let Some(back) = self.nodes.get(other).map(|other| other.room[side ^ 2]) else { continue };
+                let flow = (*excess).clamp(-i64::from(back), room[side].into());
+                self.push((node, side), flow as i32);
+                self.nodes[node].excess -= flow;
+                self.nodes[other].excess += flow;
+            }
+        }
     }
 
     fn activate(&mut self, node: usize) {

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::Place;
@@ -12,7 +13,11 @@ use seamline_store::Place;
 use super::plan::{Alpha, Piece};
 use super::{Mosaic, checks_at_once};
 use crate::read::{BandSink, Bytes, Source};
-use crate::{rects, side_by_side};
+use crate::{manifest, rects, side_by_side};
+
+/// A stack remembers so many hints, and ignores the same for so long. After that, its blocks may have been dropped.
+const HINTS_KEPT: usize = 32;
+const HINT_LASTS: Duration = Duration::from_secs(1);
 
 /// So many tiny files in a store are opened at a time.
 const OPENED_TOGETHER: usize = 64;
@@ -56,6 +61,18 @@ impl Layer for Pixels {
 }
 
 impl Mosaic {
+    /// Whether a stack has just had this hint. All the tiles on and around a block give it, and it goes to every file.
+    pub(super) fn is_a_repeated_hint(&self, rect: Rect) -> bool {
+        if self.first.as_ref().is_none_or(|piece| piece.bands.count() == self.bands()) {
+            return false;
+        }
+        let slot = manifest::recent(&self.hinted, rect, HINTS_KEPT);
+        let mut last = slot.lock().unwrap();
+        let is_repeated = last.is_some_and(|time| time.elapsed() < HINT_LASTS);
+        *last = if is_repeated { *last } else { Some(Instant::now()) };
+        is_repeated
+    }
+
     /// Has all the files of a stack in a store begin on `rect`. Their reader would ask for one after the other.
     pub(super) fn ask_stack(&self, touching: &[Arc<Piece>], rect: Rect) -> Result<(), InputError> {
         let is_far_layer =

@@ -39,4 +39,30 @@ These are the requests for ten overlapping files with one tile of 85 MB each, wi
 The look at the scores read one row of 256 pixels at a time, since 180 floats of those fill the processor's cache. A row crossed more blocks of 47 MB than `--memory 450MiB` could keep, so every row decoded them again. In a mosaic it now reads as many rows as a quarter of a block's memory holds, and sees the pixels in the same order.
 With 32 files the dry run took 5.5 s. Before, it was stopped after 27.
 
+## A stack of 180 files
+
+Its 9.1 cents a gigapixel were measured before [tiles ran by rows](tiles-in-the-order-of-their-files.md). So we first counted the requests of d42540d8 again, with the store at 100 ms.
+
+| Job | Gigapixels with data | Reads of the scores and the guide | Cents a gigapixel for those |
+|---|---|---|---|
+| 24576 x 24576, four nodes of two threads | 0.37 | 665 to submit, 4,559 in round 1, hardly any later | 0.57 |
+| A window of 3072 x 131072 in files of 365056 x 365056, one process | 0.40 | 3,560, of which 2,350 in the first ten seconds | 0.35 |
+
+Once it is under way, a row of a panel takes its 181 requests and no more. The rest is the opening of the files, the first rows, and on the cluster about 1,300 requests in the ten seconds in which the last tiles were shared out. **We had expected reads to be the gap, and they are now a fifth of the goal.** The cluster read 1.45 times the stored bytes, with shares of only twelve rows of blocks.
+
+The processor time showed something else. A sixth of it went into keeping lists, because each tile on or beside a block hinted at it, and each hint went to all 180 files. A stack now ignores a hint that it has had within the last second. On a window of 1024 x 32768, the samples in the reader's lists, locks and caches fell from 17% to 10%. The two runs' whole times, 20 and 23 s, differ by noise.
+Inflating takes another 17%. Two thirds of the chunks are blank or nearly so, and we did not try to tell those without inflating them.
+
+## An almost empty frame
+
+Three nodes of two threads labelled frames with data in one chunk of 4,096, and published each map to a store. This was before publishing was redesigned.
+
+| Tiles | Seconds | The nodes' processor time | Reads | Listings | Writes |
+|---|---|---|---|---|---|
+| 1.05 million | 31 | 39 s | 315 | 557 | 392 |
+| 4.2 million | 74 | 143 s | 1,010 | 1,104 | 1,040 |
+
+So an empty tile costs 34 µs, and the listings are about one for each row of chunks. By that rate the 51 million tiles of 8 terapixels would take half a core-hour, or about 1 cent, and their listings about 3 cents. **We did not run that frame,** and did not measure its memory or its logs.
+The profile is flat: no function has 4%, and the time is spread over making, passing and sealing each tile's record. So we changed nothing. Only [leaving such tiles out of the runtime](tiles-without-data.md) would remove it.
+
 [Strips that are too wide](bugs/KN30-strips-too-wide-to-keep.md) have a page of their own.

@@ -16,6 +16,10 @@ A file on a disk whose decoded strips take over 8 GiB now runs by rows too. That
 | Run the tiles in upright panels | The submitter would have to know each node's scratch space, and the bytes are the same. Not built |
 | **Slices, in whole rows** | Chosen |
 
+**Measured** once each, on an overloaded machine. A file on a disk of 512 x 100,000 pixels, with 180 classes, zstd and 1,500 MiB of scratch space, took 76 s for its first round. Before, it had done 12% after 150 s, and expected 18 minutes more. A window of 256 x 20,480 pixels in a store's uncompressed strips of 365,056 columns took 813 requests for 2.2 GB, where one row of tiles has 17 GB. No fleet was run.
+
+**Left.** A stack of many files in strips gets no slices if those would be under 256 KiB. Nor do strips that the library decodes, such as JPEG and LERC. Uncompressed strips of several rows are fetched whole for each slice.
+
 **Test.** `test_strips_that_are_too_wide_to_keep_are_read_in_slices` rations the store's bytes, for four kinds of strips.
 
 **Cost.** The rule assumes tiles of 256. With a smaller `--tile`, compressed strips may be sliced although they would have fitted.

@@ -11,3 +11,5 @@
 
 **Cause.** `privacy.rs`, `sees_result`, takes `NotFound` for a withdrawal.
 **Proposed fix.** Keep a forgotten job's last sharing with the map's owner, and go by that. (Simply allowing `NotFound` would reopen OP8 by `unshare` and then `forget`.) If it is meant to be so, security.md must say that `forget` withdraws too.
+
+**Since AC3 was mended,** this also fails a detached job that was to publish a confidence. A tombstone has no room for a sharing, and the protocol forgets jobs by itself. So the record would have to be made at `unshare`, in a table that recoveries merge.

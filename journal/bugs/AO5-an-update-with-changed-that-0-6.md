@@ -7,3 +7,5 @@
 - **Came:** "fix holds a job of another engine ... name an empty folder". To follow that advice with the old pins undoes later corrections. The same step without `--changed` is recognised.
 - **Cause:** `plan_again` gives up if `is_named && asked.is_none()`.
 - **Proposed fix:** for `--changed pins` there is no doubt if the old plan's suspects came only from pins; otherwise state the exception in the changelog, and say "this step has published already" in the refusal.
+
+**For `--changed pins`** the lost focus is the hull of the plan's heirs, unless the update wrote a confidence or a certificate. A test needs such a state folder of 0.6.0, which the corpus lacks.

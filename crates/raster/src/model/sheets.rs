@@ -394,16 +394,24 @@ impl Collected {
     }
 
     #[inline(always)]
-    fn add(&mut self, label: Label, Band { values, stride }: Band<'_>) {
+    fn add(&mut self, label: Label, Band { values, stride, marks }: Band<'_>) {
         /// So many columns are looked at together.
-        const SPAN: usize = 4 * SIDE;
+        const SPAN: usize = Band::LINE;
         let Rect { height, width, .. } = self.block;
         if stride == 0 && values[..width].iter().all(|&value| value == 0) {
             return;
         }
+        let (has_marks, spans) = (!marks.is_empty() && stride.is_multiple_of(SPAN), stride / SPAN);
         for top in (0..height).step_by(SIDE) {
             let (rows, Row { slabs, owners }) = (SIDE.min(height - top), &mut self.rows[top / SIDE]);
+            let marks = has_marks.then(|| &marks[top * spans..][..rows * spans]);
+            if marks.is_some_and(|marks| marks.iter().fold(0, |any, mark| any | mark) == 0) {
+                continue;
+            }
             for first in (0..width).step_by(SPAN) {
+                if marks.is_some_and(|marks| (0..rows).fold(0, |any, y| any | marks[y * spans + first / SPAN]) == 0) {
+                    continue;
+                }
                 let (corner, mut any) = (&values[top * stride + first..], [0; SPAN]);
                 if rows == SIDE && first + SPAN <= width {
                     for y in 0..SIDE {

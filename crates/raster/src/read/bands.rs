@@ -14,6 +14,18 @@ pub(crate) struct Band<'a> {
     pub values: &'a [u8],
     /// The bytes from one row to the next. It is 0 for a band that the file leaves out, whose rows are all alike.
     pub stride: usize,
+    /// A byte for each [line](Band::LINE) of the values, if the decoder has kept them. Where that is 0, all the line is.
+    pub marks: &'a [u8],
+}
+
+impl<'a> Band<'a> {
+    /// The bytes of a line.
+    pub const LINE: usize = 64;
+
+    /// Without marks.
+    pub fn new(values: &'a [u8], stride: usize) -> Band<'a> {
+        Band { values, stride, marks: &[] }
+    }
 }
 
 /// Which pixels have data.

@@ -458,7 +458,7 @@ impl<D: Decoder> Blocks<D> {
             && let Some(value) = self.decoder.left_out(rect)?
         {
             let row = value.repeat(rect.width);
-            (0..bands).for_each(|_| take(Band { values: &row, stride: 0 }));
+            (0..bands).for_each(|_| take(Band::new(&row, 0)));
             return Ok(());
         } else if blocks == [rect]
             && IS_READING_ONCE.get()
@@ -478,7 +478,7 @@ impl<D: Decoder> Blocks<D> {
                 let (values, steps) = (cached.values_from(part.top, part.left, size), cached.decoded.steps);
                 let (values, stride) = (&values[band * steps[2] * size..], steps[0] * size);
                 if parts.len() == 1 {
-                    take(Band { values, stride });
+                    take(Band::new(values, stride));
                     continue;
                 }
                 for (row, y) in (part.top..part.bottom()).enumerate() {
@@ -487,7 +487,7 @@ impl<D: Decoder> Blocks<D> {
                 }
             }
             if parts.len() > 1 {
-                take(Band { values: &joined, stride: rect.width * size });
+                take(Band::new(&joined, rect.width * size));
             }
         }
         Ok(())
@@ -508,7 +508,7 @@ impl<D: Decoder> Blocks<D> {
         self.read_stored(rect, bytemuck::cast_slice_mut(by_pixel))?;
         vectorised!(crate::isa(), S => transpose::<S, u16>((by_pixel, bands), (by_band, pixels), pixels, bands));
         let stride = rect.width * size_of::<u16>();
-        by_band.chunks_exact(pixels).for_each(|band| take(Band { values: bytemuck::cast_slice(band), stride }));
+        by_band.chunks_exact(pixels).for_each(|band| take(Band::new(bytemuck::cast_slice(band), stride)));
         if both.len() <= 2 * STRIPE_BYTES {
             SPARE.set(both);
         }

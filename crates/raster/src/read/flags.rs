@@ -26,7 +26,7 @@ pub(super) struct Watch {
 
 impl Watch {
     #[inline(always)]
-    pub fn add(&mut self, Band { values, stride }: Band<'_>, rect: Rect) {
+    pub fn add(&mut self, Band { values, stride, .. }: Band<'_>, rect: Rect) {
         if !std::mem::replace(&mut self.has_begun, true) && stride > 0 {
             self.flags.reserve_exact(rect.area());
             (0..rect.height).for_each(|row| self.flags.extend_from_slice(&values[row * stride..][..rect.width]));

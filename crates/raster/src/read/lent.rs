@@ -152,7 +152,7 @@ impl Values for Arc<Array> {
         sink.heed(coding.holes(element, None));
         for band in 0..self.shape[0] as isize {
             let values = &(*self.memory).as_ref()[(self.corner(rect) + band * self.strides[0]) as usize..];
-            sink.take(Band { values, stride: self.strides[1] as usize });
+            sink.take(Band::new(values, self.strides[1] as usize));
         }
         Ok(true)
     }

@@ -45,7 +45,7 @@ impl Stored for u8 {
 
     fn read(layer: &Opened, rect: Rect) -> Result<Bands<u8>, InputError> {
         let mut planes = Vec::new();
-        let with_data = layer.each_byte_band(rect, |Band { values, stride }| {
+        let with_data = layer.each_byte_band(rect, |Band { values, stride, .. }| {
             let rows = (0..rect.height).map(|row| &values[row * stride..][..rect.width]);
             let mut plane = Vec::new();
             if !vectorised!(layer.isa, _S => are_zero(values, stride, rect)) {
@@ -200,7 +200,7 @@ impl Reader {
         sink.mask_with(valid);
         for plane in &planes {
             let (values, stride) = if plane.is_empty() { (&zeros, 0) } else { (plane, rect.width * size_of::<T>()) };
-            sink.take(Band { values: bytemuck::cast_slice(values), stride });
+            sink.take(Band::new(bytemuck::cast_slice(values), stride));
         }
         Ok(true)
     }

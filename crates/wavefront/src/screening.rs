@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{u16x32, u32x16, u64x8};
-use seamline_model::planes::{Canvas, Limit, Slanted};
+use seamline_model::planes::{Canvas, Reach, Slanted};
 use seamline_model::simd::Simd;
 use seamline_model::{LABELS_MAX, Label};
 
@@ -98,7 +98,12 @@ pub(crate) struct Contenders {
 
 impl Contenders {
     /// `limit` is `reach` in the form that the blocks take.
-    pub fn new(model: &Model, blocks: &Slanted<'_>, (reach, limit): (u16, &Limit), wishes: &[Option<Wish>]) -> Self {
+    pub fn new(
+        model: &Model,
+        blocks: &Slanted<'_>,
+        (reach, limit): (u16, &mut Reach),
+        wishes: &[Option<Wish>],
+    ) -> Self {
         let mut is_wished = [false; LABELS_MAX];
         wishes.iter().flatten().flat_map(|wish| &wish.named).for_each(|&label| is_wished[usize::from(label)] = true);
         let mut is_contender = is_wished;
@@ -132,6 +137,9 @@ pub(crate) struct Screen {
     costs: Vec<Rows>,
     /// The greatest word where a pixel lies beyond the tile, and 0 within it.
     beyond: Box<Rows>,
+    /// For each candidate: the keys of one row of patches, and a bit for each lane in which it has come near the best.
+    keys: Vec<[u32; LANES / 2]>,
+    near: Vec<u64>,
 }
 
 impl Screen {
@@ -143,6 +151,8 @@ impl Screen {
             places: [0; LABELS_MAX],
             costs: vec![rows],
             beyond: rows.into(),
+            keys: Vec::new(),
+            near: Vec::new(),
         }
     }
 
@@ -203,13 +213,21 @@ impl Screen {
 
     /// Names the labels that come near the best in any patch, and finds out where two of them tie.
     #[inline(always)]
-    pub fn name_winners<S: Simd>(&self, model: &Model, (layout, slant): (Layout, Slant), wishes: &mut [Option<Wish>]) {
+    pub fn name_winners<S: Simd>(
+        &mut self,
+        model: &Model,
+        (layout, slant): (Layout, Slant),
+        wishes: &mut [Option<Wish>],
+    ) {
         wishes.iter_mut().flatten().for_each(|wish| wish.tied_patches = 0);
-        let (mut keys, mut near) = (vec![[0; LANES / 2]; self.labels.len()], vec![0; self.labels.len()]);
+        let Screen { labels, costs, keys, near, .. } = self;
+        keys.resize(labels.len(), [0; LANES / 2]);
+        near.clear();
+        near.resize(labels.len(), 0);
         for top in layout.rows(slant).step_by(PATCH.0) {
             // Each even lane has a patch's sum, and below that the label.
             let [mut best, mut second] = [u32x16::splat(S::proof(), u32::MAX); 2];
-            for ((label, rows), kept) in self.candidates().zip(&mut keys) {
+            for ((&label, rows), kept) in labels.iter().zip(&costs[1..]).zip(&mut *keys) {
                 let mut sum = u16x32::splat(S::proof(), 0);
                 for row in &rows[top..][..PATCH.0] {
                     sum += load::<S>(row).cast_unsigned().min(u16::MAX / PATCH.0 as u16);
@@ -233,13 +251,13 @@ impl Screen {
                 }
             }
             let bars = u32x16::load_array(S::proof(), bars);
-            for (near, keys) in near.iter_mut().zip(&keys) {
+            for (near, keys) in near.iter_mut().zip(&*keys) {
                 *near |= u32x16::load_array_ref(S::proof(), keys).simd_lt(bars).to_bitmask();
             }
         }
         for (cell, wish) in wishes.iter_mut().enumerate() {
             let lanes = 0xf << (cell * DEPTH / 2);
-            let labels = self.labels.iter().zip(&near).filter(|&(_, near)| near & lanes != 0).map(|(&label, _)| label);
+            let labels = labels.iter().zip(&*near).filter(|&(_, near)| near & lanes != 0).map(|(&label, _)| label);
             // Of too many, their claims choose.
             if let Some(wish) = wish.as_mut().filter(|wish| labels.clone().count() <= wish.room()) {
                 labels.for_each(|label| wish.name(label));

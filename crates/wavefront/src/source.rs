@@ -1,5 +1,8 @@
 //! Reads a group's costs and weights from the model's planes, as rows that are slanted so that their columns are diagonals.
 
+use std::ops::Deref;
+use std::rc::Rc;
+
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 use seamline_model::planes::SLANT;
@@ -73,11 +76,28 @@ impl Scale {
 
 /// The rough weights of a cell's edges. Those that leave the tile have none.
 #[derive(Clone, Copy, Default)]
+#[repr(C)]
 pub(crate) struct Weights {
     /// To the left of each diagonal, and to the right of the last.
     pub across: [Words; DEPTH + 1],
     pub above: Diagonals,
     pub below: Diagonals,
+}
+
+/// One cell's part of the weights of its group, which are read together.
+#[derive(Clone, Default)]
+pub(crate) struct CellWeights {
+    pub group: Rc<[Weights; GROUP_CELLS]>,
+    pub place: u8,
+}
+
+impl Deref for CellWeights {
+    type Target = Weights;
+
+    #[inline(always)]
+    fn deref(&self) -> &Weights {
+        &self.group[usize::from(self.place) % GROUP_CELLS]
+    }
 }
 
 impl Weights {
@@ -103,14 +123,21 @@ pub(crate) fn read_costs<S: Simd>(write: impl FnOnce(&mut [u16]), clip: i16, row
     }
 }
 
-/// A group's part of something that each pixel of the tile has, row by row.
+/// A group's part of something that each pixel of the tile has, row by row. For `next`, see [`read_weights`].
 #[inline(always)]
-pub(crate) fn read_rows<S: Simd, T: Word>(all: &[T], (layout, slant): (Layout, Slant), beyond: i16, rows: &mut Rows) {
+pub(crate) fn read_rows<S: Simd, T: Word>(
+    all: &[T],
+    (layout, slant): (Layout, Slant),
+    beyond: i16,
+    next: isize,
+    rows: &mut Rows,
+) {
     let columns = Narrow::<S>::from_fn(S::proof(), |lane| lane as i16);
     rows[layout.rows(slant).end..].fill(Words([beyond; LANES]));
     for row in layout.rows(slant) {
         let ((places, left), mut padded) = (layout.inside(slant, row, LANES), [T::default(); LANES]);
         let first = (slant.top + row) * layout.width + left;
+        prefetch(all.as_ptr().wrapping_add(first + LANES / 2).wrapping_offset(next * (3 * LANES / 2) as isize));
         // The words beyond the row's ends are other rows', unless it is the first or the last.
         let words = first.checked_sub(places.start).and_then(|at| all[at..].first_chunk()).unwrap_or_else(|| {
             padded[places.clone()].copy_from_slice(&all[first..][..places.len()]);
@@ -169,6 +196,10 @@ pub(crate) fn read_weights<S: Simd>(
         false => (&planes.along, width, slant.top + ahead, slant.left),
     };
     let (least, factor) = (isize::from(side.is_upright()), model.weight(1));
+    let fetch_next = |row: *const u32| {
+        let later = row.wrapping_offset(next * (LANES + LANES / 4) as isize);
+        [LANES / 4, 3 * LANES / 4].into_iter().for_each(|word| prefetch(later.wrapping_add(word)));
+    };
     if left >= LANES as isize
         && left as usize + LANES <= width
         && top + LANES <= layout.height
@@ -176,10 +207,7 @@ pub(crate) fn read_weights<S: Simd>(
     {
         let strengths = &strengths[top * stride + left as usize..];
         for row in 0..LANES {
-            let later = strengths.as_ptr().wrapping_add(row * (stride - 1)).wrapping_offset(next * LANES as isize);
-            [LANES / 4, 3 * LANES / 4]
-                .into_iter()
-                .for_each(|word| prefetch(later.wrapping_offset(word as isize + next * 8)));
+            fetch_next(strengths.as_ptr().wrapping_add(row * (stride - 1)));
             rows[row] = narrowed::<S>(&strengths[row * (stride - 1)..][..LANES], factor, first, bits).stored();
         }
         return;
@@ -187,6 +215,7 @@ pub(crate) fn read_weights<S: Simd>(
     let columns = Narrow::<S>::from_fn(S::proof(), |lane| lane as i16);
     for row in 0..LANES {
         let (y, x) = (top + row, left - row as isize);
+        fetch_next(strengths.as_ptr().wrapping_add(y * stride).wrapping_offset(x));
         let (start, end) = (x.max(least), (x + LANES as isize).min(width as isize));
         rows[row] = if y >= layout.height || start >= end || (y == 0 && !side.is_upright()) {
             Words::default()

@@ -9,7 +9,7 @@ use seamline_model::simd::Simd;
 use seamline_model::{Label, Side};
 
 use crate::lanes::{DEPTH, Diagonals, LANES, Narrow, Sum, Words, load};
-use crate::source::Weights;
+use crate::source::CellWeights;
 use palette::Sources;
 pub(crate) use palette::{Palette, Palettes};
 pub use rim::Seam;
@@ -18,8 +18,8 @@ pub(crate) use rim::{Rim, Stub};
 /// A list that is usually too short to be worth an allocation.
 pub(crate) type Few<T> = smallvec::SmallVec<[T; 16]>;
 
-/// `[plane][diagonal]`: what crosses a cell's top or bottom.
-type RowFlows = smallvec::SmallVec<[[i16; DEPTH]; 3]>;
+/// `[plane][diagonal]`: what crosses a cell's top or bottom. Few cells have more planes than lie in the cell itself.
+pub(crate) type RowFlows = smallvec::SmallVec<[[i16; DEPTH]; 11]>;
 
 /// One diagonal of one plane.
 #[derive(Clone, Copy, Default, bytemuck::Zeroable)]
@@ -86,7 +86,7 @@ pub(crate) struct Cell {
     pub palette: Rc<Palette>,
     /// `[diagonal][plane]`. A [bare](Cell::is_bare) cell has none, and its weights are 0.
     pub slots: Vec<Slot>,
-    pub weights: Rc<Weights>,
+    pub weights: CellWeights,
     /// Whether sweeps visit it. The flows to one that sleeps stay as they are.
     pub is_awake: bool,
     /// By [`Side`]: the cell there once both have palettes, and unless either is bare the [sources](Palette::sources_in) of
@@ -100,8 +100,10 @@ pub(crate) struct Cell {
     pub leftwards: Vec<[Words; 2]>,
     pub rim: Rim,
     pub measures: Measures,
-    /// See [`Weights::usual`].
+    /// See [`Weights::usual`](crate::source::Weights::usual).
     pub usual_weight: i32,
+    /// The sum of the costs in its cheapest rest, if it has one.
+    pub rest_costs: Option<i32>,
     /// Whether its measures are out of date.
     pub is_stale: bool,
     /// Whether some of its costs are rounded up. No proof may start from those.
@@ -117,7 +119,7 @@ pub(crate) struct Cell {
 
 impl Cell {
     /// One that has not been screened.
-    pub fn new(palette: Rc<Palette>, weights: Rc<Weights>) -> Cell {
+    pub fn new(palette: Rc<Palette>, weights: CellWeights) -> Cell {
         Cell {
             palette,
             slots: Vec::new(),
@@ -131,6 +133,7 @@ impl Cell {
             rim: Rim::default(),
             measures: Measures::default(),
             usual_weight: 0,
+            rest_costs: None,
             is_stale: true,
             is_dithered: false,
             tied_patches: 0,
@@ -146,18 +149,23 @@ impl Cell {
         self.slots.is_empty()
     }
 
-    /// Whether a rest costs less than this `part` of a weight on average.
+    /// Notes what its rests cost, while its planes are in the cache.
     #[inline(always)]
-    pub fn has_rest_within<S: Simd>(&self, part: i32) -> bool {
-        let mut is_within = false;
-        for plane in self.palette.named.len()..if self.tied_patches > 0 { self.palette.len() } else { 0 } {
+    pub fn sum_rests<S: Simd>(&mut self) {
+        self.rest_costs = None;
+        for plane in self.palette.named.len()..self.palette.len() {
             let mut costs = Sum::<S>::new();
             for diagonal in 0..DEPTH {
                 costs.add(load(&self.slot(diagonal, plane).cost));
             }
-            is_within |= part * costs.total() < (LANES * DEPTH) as i32 * self.usual_weight;
+            self.rest_costs = Some(costs.total().min(self.rest_costs.unwrap_or(i32::MAX)));
         }
-        is_within
+    }
+
+    /// Whether labels tie in it, and a rest costs less than this `part` of a weight on average.
+    pub fn has_rest_within(&self, part: i32) -> bool {
+        let is_within = |costs: i32| part * costs < (LANES * DEPTH) as i32 * self.usual_weight;
+        self.tied_patches > 0 && self.rest_costs.is_some_and(is_within)
     }
 
     /// Whether it is part of a flat area.

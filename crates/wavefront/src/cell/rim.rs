@@ -90,7 +90,8 @@ impl Cell {
         }
         *biases = vec![Words::default(); DEPTH * count];
         let mut barred = [0; LABELS_MAX];
-        for plane in 0..count {
+        // A rest reads all of each edge's words in their order, which fetches them sooner than any other plane would.
+        for plane in (0..count).rev() {
             let named = self.palette.named.get(plane);
             for (label, barred) in barred[..if named.is_none() { labels } else { 0 }].iter_mut().enumerate() {
                 *barred = if self.palette.plane(label as Label) == plane { 0 } else { u32::MAX };

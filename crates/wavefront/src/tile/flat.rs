@@ -1,12 +1,11 @@
 //! Flat blocks, where the data hardly tell some labels apart, so that the label must come from far away.
 
 use seamline_model::planes::{AREA, Block, SIDE, blocks_of};
-use seamline_model::simd::Simd;
-use seamline_model::{Rect, Side, vectorised};
+use seamline_model::simd::prefetch;
+use seamline_model::{Rect, vectorised};
 
 use super::Tile;
-use crate::cell::Cell;
-use crate::source::strength;
+use crate::cell::{Cell, Few};
 
 /// Labels tie if they are within this part of a cap. The border of a square of 64 pixels costs as much for each pixel.
 const TIE_PART: u64 = 16;
@@ -21,18 +20,20 @@ impl Tile<'_> {
             let cells = quarters.map(|row| row.map(|pixel| &self.cells[self.layout.spot(pixel).cell]));
             let cells = cells.as_flattened();
             cells.iter().all(|cell| cell.tied_patches > 0)
-                && vectorised!(self.model.isa, S => self.is_flat::<S>(&costs.block(top / SIDE, left / SIDE), place, cells))
+                && vectorised!(self.model.isa, _S => self.is_flat(&costs.block(top / SIDE, left / SIDE), place, cells))
         };
         blocks_of(self.layout.height, self.layout.width).map(is_flat).collect()
     }
 
     #[inline(always)]
-    fn is_flat<S: Simd>(&self, block: &Block<'_>, place: Rect, cells: &[&Cell]) -> bool {
-        let (mut sum, mut edges) = (0, 0);
+    fn is_flat(&self, block: &Block<'_>, place: Rect, cells: &[&Cell]) -> bool {
+        let (mut sum, mut edges, width) = (0, 0, self.layout.width);
         for y in (0..place.height).step_by(2).map(|y| place.top as usize + y) {
-            for x in (0..place.width).step_by(2).map(|x| place.left as usize + x) {
-                for side in [Side::Right, Side::Bottom] {
-                    let weight = self.model.weight(strength(&self.planes, self.layout.width, (y, x), side));
+            // Those to the right of every other pixel, and below it.
+            for row in [&self.planes.across[y * (width + 1) + 1..], &self.planes.along[(y + 1) * width..]] {
+                let row = &row[place.left as usize..][..place.width];
+                prefetch(row.as_ptr().wrapping_add(2 * SIDE));
+                for weight in row.iter().step_by(2).map(|&strength| self.model.weight(strength)) {
                     (sum, edges) = (sum + u64::from(weight), edges + u64::from(weight > 0));
                 }
             }
@@ -41,12 +42,9 @@ impl Tile<'_> {
         let mut words = [0; AREA];
         let total = |words: &[u16; AREA]| words.iter().map(|&word| u32::from(word.min(4 * cap as u16))).sum::<u32>();
         // Each total, with the number of labels that have it.
-        let mut totals = Vec::with_capacity(block.labels().len() + 1);
+        let mut totals = Few::<(u32, usize)>::new();
         // A label that ties has a plane, unless too many do.
-        let mut is_crowded = false;
-        for cell in cells {
-            is_crowded |= cell.has_rest_within::<S>(TIE_PART as i32 / 2);
-        }
+        let is_crowded = cells.iter().any(|cell| cell.has_rest_within(TIE_PART as i32 / 2));
         for &label in
             block.labels().iter().filter(|&&label| is_crowded || cells.iter().any(|it| it.palette.names(label)))
         {

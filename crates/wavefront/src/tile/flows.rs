@@ -115,7 +115,7 @@ impl Tile<'_> {
         for group in cells.chunk_by(|a, b| a / GROUP_CELLS == b / GROUP_CELLS) {
             let slant = Slant { top: 0, ..self.layout.slant(group[0] / GROUP_CELLS * GROUP_CELLS) };
             for (leans, rows) in planes.clone().zip(&mut rows) {
-                read_rows::<S, _>(leans, (strip, slant), UNCOVERED, rows);
+                read_rows::<S, _>(leans, (strip, slant), UNCOVERED, 1, rows);
             }
             for &index in group {
                 let cell = &mut self.cells[index];

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use fearless_simd::prelude::*;
 use fearless_simd::u8x64;
 use seamline_model::planes::{AREA, Costs, SIDE};
-use seamline_model::simd::Simd;
+use seamline_model::simd::{Simd, prefetch};
 use seamline_model::{LABELS_MAX, Label, Side, vectorised};
 
 use super::Tile;
@@ -166,6 +166,9 @@ impl Tile<'_> {
         let (mut charged, mut penalties, mut strong) = (0, 0, 0);
         vectorised!(model.isa, S => for (y, row) in labels.chunks_exact(width).enumerate() {
             let across = (&row[..width - 1], &row[1..], &self.planes.across[y * (width + 1) + 1..]);
+            for later in [&self.planes.across, &self.planes.along].map(|it| it.as_ptr().wrapping_add((y + 2) * width)) {
+                (0..width).step_by(16).for_each(|x| prefetch(later.wrapping_add(x)));
+            }
             let above = &labels[y.saturating_sub(1) * width..][..width];
             for (firsts, seconds, strengths) in [across, (above, row, &self.planes.along[y * width..])] {
                 each_difference::<S>(firsts, seconds, #[inline(always)] |x| {

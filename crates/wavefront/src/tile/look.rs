@@ -9,7 +9,7 @@ use seamline_model::simd::Simd;
 use seamline_model::{Label, Side, vectorised};
 
 use super::Tile;
-use super::fetcher::{COST_AND_FLOWS, Fetcher};
+use super::fetcher::{COST_AND_FLOWS, Fetcher, Visit};
 use super::sweep::Inbox;
 use crate::cell::{Cell, Measures, Palette, Slot};
 use crate::lanes::{
@@ -93,6 +93,7 @@ impl Tile<'_> {
     #[inline(always)]
     fn look_at<S: Simd, const ROUNDS: bool>(&mut self, index: usize, next: &[usize]) -> Option<Diagonals> {
         let (cells, inbox) = (&self.cells[..], &mut self.inbox);
+        let next = Fetcher::of(Visit::Look, cells, index, next.iter().copied());
         let (cell, behind) = (&cells[index], Behind::of(cells, &cells[index]));
         if cell.is_bare() {
             let code = cell.labels[0].0[0];
@@ -101,7 +102,6 @@ impl Tile<'_> {
             (self.cells[index].measures.energy, self.cells[index].is_stale) = (energy, false);
             return None;
         }
-        let next = Fetcher::of(cells, index, next.iter().copied());
         inbox.fetch_flows::<S, true>(cells, cell);
         let (labels, measures) = match &self.model.table {
             Some(table) => S::apart(

@@ -18,7 +18,7 @@ mod widening;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use seamline_model::planes::{Costs, Limit};
+use seamline_model::planes::{Costs, Reach};
 use seamline_model::{Label, Planes, Side};
 
 use self::keep::Kept;
@@ -29,7 +29,7 @@ use crate::lanes::{DEPTH, Rows, Words};
 use crate::layout::{GROUP_CELLS, Layout};
 use crate::model::Model;
 use crate::screening::{Screen, Wish};
-use crate::source::{Scale, Weights, strength};
+use crate::source::{CellWeights, Scale, Weights, strength};
 
 pub use flows::{BlockFlows, Flows};
 pub use labeling::Score;
@@ -73,16 +73,16 @@ pub struct Tile<'a> {
     pub(crate) inbox: Inbox,
     screen: Screen,
     palettes: Palettes,
-    /// Those of the group that is being screened.
-    weights: Box<[Weights; GROUP_CELLS]>,
+    /// Those of the group that is being screened. If none of its cells has taken them, they are the next group's room.
+    weights: Rc<[Weights; GROUP_CELLS]>,
     /// Each [reach](crate::screening::reach) so far, in the form that blocks take.
-    limits: BTreeMap<u16, Limit>,
+    limits: BTreeMap<u16, Reach>,
 }
 
 impl Model {
     /// The most memory that a [`Tile`] of this size takes, without the model's planes, its labelings and their cuts.
     pub fn tile_bytes(&self, height: usize, width: usize) -> usize {
-        const LIST_BYTES: usize = 512;
+        const LIST_BYTES: usize = 416;
         let (cells, stubs) = (Layout::new(height, width).cells(), 2 * (height + width));
         // A group is screened whole, even if that takes the tile beyond its limit.
         let planes = (cells * self.labels).min(cells * self.planes_max + (GROUP_CELLS + 1) * self.labels);
@@ -110,8 +110,7 @@ impl<'a> Tile<'a> {
     pub fn open(model: &'a Model, planes: Planes, seams: [Option<Seam<'a>>; 4], start: Start<'_>) -> Option<Self> {
         let extent = planes.scores.extent();
         let layout = Layout::new(extent.height, extent.width);
-        let (scale, palette, weights) =
-            (Scale::of(model, &planes), Rc::new(Palette::empty()), Rc::new(Weights::default()));
+        let (scale, palette, weights) = (Scale::of(model, &planes), Rc::new(Palette::empty()), CellWeights::default());
         let mut tile = Tile {
             model,
             scale,
@@ -130,7 +129,7 @@ impl<'a> Tile<'a> {
             inbox: Inbox::new(model.labels),
             screen: Screen::new(),
             palettes: Palettes::new(scale.ban),
-            weights: Box::default(),
+            weights: Rc::default(),
             limits: BTreeMap::new(),
         };
         let kept = Kept::decode(start.kept);
@@ -181,12 +180,9 @@ impl<'a> Tile<'a> {
                 || {
                     for edge in 0..layout.length(side) {
                         let spot = layout.spot(layout.along(side, edge));
-                        self.cells[spot.cell].rim.stubs.push(Stub {
-                            side,
-                            edge,
-                            diagonal: spot.diagonal,
-                            lane: spot.lane,
-                        });
+                        let stubs = &mut self.cells[spot.cell].rim.stubs;
+                        stubs.reserve(if stubs.is_empty() { DEPTH } else { 0 });
+                        stubs.push(Stub { side, edge, diagonal: spot.diagonal, lane: spot.lane });
                         wishes[spot.cell].needs_planes |= seam.presses(edge, model.labels);
                         seam.favourite(edge, model.labels).into_iter().for_each(|label| wishes[spot.cell].name(label));
                     }

@@ -2,16 +2,16 @@
 
 use std::rc::Rc;
 
-use seamline_model::planes::{Costs, Slanted};
+use seamline_model::planes::{Costs, Reach, Slanted};
 use seamline_model::simd::Simd;
-use seamline_model::{Label, Side, vectorised};
+use seamline_model::{LABELS_MAX, Label, Side, vectorised};
 
 use super::Tile;
 use crate::cell::{Cell, Few, Palette, Slot};
 use crate::lanes::{DEPTH, LANES, Rows, Vector, Words, load, to_diagonals};
 use crate::layout::GROUP_CELLS;
 use crate::screening::{Contenders, Screen, Wish, reach};
-use crate::source::{read_group_weights, read_rows};
+use crate::source::{CellWeights, read_group_weights, read_rows};
 
 /// The wishes of those cells of a group that are being screened.
 type Wishes = [Option<Wish>; GROUP_CELLS];
@@ -53,7 +53,7 @@ impl Tile<'_> {
             Some(_) => self.scale.span as u16,
             None => reach(self.model, self.scale, wishes().map(|wish| wish.widenings).max().unwrap_or(0)),
         };
-        let limit = self.limits.entry(reach).or_insert_with(|| costs.limit(reach));
+        let limit = self.limits.entry(reach).or_insert_with(|| Reach::new(costs, reach));
         let contenders = Contenders::new(self.model, blocks, (reach, limit), group);
         match clashing {
             Some(table) => contenders.for_bridges(table, blocks),
@@ -72,8 +72,16 @@ impl Tile<'_> {
         let Tile { model, planes, layout, scale, cells, shown, screen, weights, .. } = self;
         let place = (*layout, layout.slant(first));
         if group.iter().zip(&cells[first..]).any(|(wish, cell)| wish.is_some() && cell.is_bare()) {
+            let known = cells[first..][..GROUP_CELLS].iter().find(|cell| !cell.is_bare());
+            if let Some(cell) = known {
+                *weights = cell.weights.group.clone();
+            } else if Rc::get_mut(weights).is_none() {
+                *weights = Rc::default();
+            }
             vectorised!(model.isa, S => {
-                read_group_weights::<S>((model, planes), place, *scale, weights);
+                if let Some(room) = Rc::get_mut(weights) {
+                    read_group_weights::<S>((model, planes), place, *scale, room);
+                }
                 for (wish, weights) in group.iter_mut().zip(&**weights) {
                     if let Some(wish) = wish {
                         wish.usual_weight = weights.usual::<S>();
@@ -87,7 +95,7 @@ impl Tile<'_> {
                 let mut bars = [Words::ZERO; LANES];
                 if is_labeled {
                     let mut labels = [Words::ZERO; LANES];
-                    read_rows::<S, _>(shown, place, -1, &mut labels);
+                    read_rows::<S, _>(shown, place, -1, 1, &mut labels);
                     screen.bars::<S>(group, Some(&labels), &mut bars);
                 } else {
                     screen.name_winners::<S>(model, place, group);
@@ -143,19 +151,20 @@ impl Tile<'_> {
         }
         let Tile { seams, scale, cells, screen, weights, planes_in_use, .. } = self;
         vectorised!(model.isa, S => {
-                    let mut rest = [[Words::ZERO; LANES]];
-                    screen.rest::<S>(&palettes, &mut rest[0]);
-                    for (i, palette) in palettes.into_iter().enumerate() {
-                        let (Some(palette), cell) = (palette, &mut cells[first + i]) else { continue };
-                        if cell.is_bare() {
-                            cell.weights = Rc::new(weights[i]);
-                        }
-        *planes_in_use += palette.len() - cell.palette.len();
-                        let rests = palette.is_split.then(#[inline(always)] || screen.split_rests::<S>((model, *scale), blocks, &palette));
-                        cell.install::<S>(palette, i, screen, rests.as_deref().unwrap_or(&rest));
-                        cell.join(seams, model.labels, *scale);
-                    }
-                });
+            let mut rest = [[Words::ZERO; LANES]];
+            screen.rest::<S>(&palettes, &mut rest[0]);
+            for (i, palette) in palettes.into_iter().enumerate() {
+                let (Some(palette), cell) = (palette, &mut cells[first + i]) else { continue };
+                if cell.is_bare() {
+                    cell.weights = CellWeights { group: weights.clone(), place: i as u8 };
+                }
+                *planes_in_use += palette.len() - cell.palette.len();
+                let rests = palette.is_split.then(#[inline(always)] || screen.split_rests::<S>((model, *scale), blocks, &palette));
+                cell.install::<S>(palette, i, screen, rests.as_deref().unwrap_or(&rest));
+                cell.join(seams, model.labels, *scale);
+                cell.sum_rests::<S>();
+            }
+        });
     }
 
     /// Gives a cell that has not been screened the one label that is its best everywhere.
@@ -204,9 +213,11 @@ impl Cell {
         let (count, old) = (palette.len(), std::mem::replace(&mut self.palette, palette));
         let named = &self.palette.named;
         let rows = |plane: usize| named.get(plane).map_or_else(|| &rests[plane - named.len()], |&it| screen.costs(it));
-        let befores: Few<usize> = self.palette.delegates().map(|label| old.plane(label)).collect();
+        let mut befores = [0; LABELS_MAX];
+        befores.iter_mut().zip(self.palette.delegates()).for_each(|(it, label)| *it = old.plane(label) as u8);
+        let befores = befores[..count].iter().map(|&plane| usize::from(plane));
         let mut slots = blank_slots(DEPTH * count);
-        for (plane, &before) in befores.iter().enumerate() {
+        for (plane, before) in befores.clone().enumerate() {
             let costs = to_diagonals::<S>(rows(plane), place);
             for diagonal in 0..DEPTH {
                 let (slot, cost) = (&mut slots[diagonal * count + plane], costs[diagonal]);
@@ -220,7 +231,7 @@ impl Cell {
         }
         let upwards = std::mem::take(&mut self.upwards);
         self.upwards.resize(count, [0; DEPTH]);
-        for (flows, &before) in self.upwards.iter_mut().zip(&befores).filter(|_| !upwards.is_empty()) {
+        for (flows, before) in self.upwards.iter_mut().zip(befores).filter(|_| !upwards.is_empty()) {
             *flows = upwards[before];
         }
         self.downwards.resize(count, [0; DEPTH]);

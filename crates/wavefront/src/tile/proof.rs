@@ -13,7 +13,7 @@ use fearless_simd::prelude::*;
 use seamline_model::simd::Simd;
 use seamline_model::{Label, Planes, Side, vectorised};
 
-use super::fetcher::{COST_AND_FLOWS, Fetcher};
+use super::fetcher::{COST_AND_FLOWS, Fetcher, Visit};
 use super::{Score, Tile};
 use crate::cell::{Cell, Message, Rim, Slot, Stub, least_of};
 use crate::lanes::{
@@ -59,24 +59,24 @@ impl Tile<'_> {
     /// at x` for every labeling `x`, in the job's units.
     pub fn prove(&mut self, labels: &[Label]) -> (Score, i64) {
         let mut fractions = vec![0; labels.len()];
-        let pixels = self.write_fractions(labels, &mut fractions);
+        let (pixels, fraction_of) =
+            (self.planes.cost_with_low_bits(labels, self.layout.width, Some(&mut fractions)), self.fraction_of());
+        fractions.iter_mut().for_each(|word| *word = fraction_of(*word));
         differences(labels, &self.shown).into_iter().for_each(|pixel| fractions[pixel] = 0);
         self.fractions = fractions;
+        let score = self.score(labels, pixels);
 
         self.make_flows();
         let contested: Vec<usize> = self.all.iter().copied().filter(|&index| !self.cells[index].is_plain()).collect();
         self.pass_forward(&contested);
         self.set_dithered(false);
-        (self.score(labels, pixels), self.pass_exactly(None))
+        (score, self.pass_exactly(None))
     }
 
-    /// Writes what each pixel's label costs beyond its rough cost, in the job's units. Returns the most that they all cost,
-    /// in the grid's.
-    pub(crate) fn write_fractions(&self, labels: &[Label], fractions: &mut [u16]) -> u64 {
+    /// From the low bits of a cost in the grid's units to what it has beyond its rough cost, in the job's.
+    pub(crate) fn fraction_of(&self) -> impl Fn(u16) -> u16 + use<> {
         let (up, mask) = (self.model.shift, ((1u32 << self.scale.shift) - 1) as u16);
-        let sum = self.planes.cost_with_low_bits(labels, self.layout.width, Some(fractions));
-        fractions.iter_mut().for_each(|word| *word = *word << up & mask);
-        sum
+        move |low_bits| low_bits << up & mask
     }
 
     /// Tells of the flows of the last proof on every edge, and of its seam messages.
@@ -95,7 +95,8 @@ impl Tile<'_> {
             self.all.iter().copied().filter(|&it| witness.is_some() || !cells[it].is_bare()).collect();
         for (i, &index) in due.iter().enumerate().rev() {
             let below = cells[index].linked(Side::Bottom).map_or(&[][..], |below| &upwards[starts[below]..]);
-            let (next, cell) = (Fetcher::of(cells, index, due[..i].iter().rev().copied()), &mut cells[index]);
+            let (next, cell) =
+                (Fetcher::of(Visit::Proof, cells, index, due[..i].iter().rev().copied()), &mut cells[index]);
             vectorised!(model.isa, S => pass.receive::<S>(cell, below, witness.is_some()));
             if pass.has_nothing_to_add(cell) {
                 pass.pass_over(cell);
@@ -164,7 +165,7 @@ impl Fractions {
         if self.group.replace(first) != Some(first) && scale.shift > model.shift {
             let place = (layout, layout.slant(first));
             for (costs, rows) in [chosen].into_iter().chain(rivals.chunks_exact(chosen.len())).zip(&mut self.costs) {
-                read_rows::<S, i16>(bytemuck::cast_slice(costs), place, 0, rows);
+                read_rows::<S, i16>(bytemuck::cast_slice(costs), place, 0, -1, rows);
             }
             for (side, rows) in [Side::Left, Side::Top].into_iter().zip(&mut self.weights) {
                 read_weights::<S>((model, planes), place, side, (0, scale.shift), -1, rows);

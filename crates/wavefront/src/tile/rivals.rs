@@ -7,11 +7,12 @@
 use std::cmp::Reverse;
 
 use fearless_simd::prelude::*;
+use seamline_model::planes::{AREA, SIDE, blocks_of};
 use seamline_model::{LABELS_MAX, Label, vectorised};
 
 use super::Tile;
 use crate::lanes::{DEPTH, LANES, Vector, Words, dither, load, splat, to_diagonals};
-use crate::layout::GROUP_CELLS;
+use crate::layout::{GROUP_CELLS, Layout};
 use crate::source::read_rows;
 
 /// A rival is cheap in so many flat cells.
@@ -21,7 +22,7 @@ const RIVALS_MAX: usize = 6;
 #[derive(Default)]
 pub(crate) struct Rivals {
     pub labels: Vec<Label>,
-    /// `[rival][pixel]`: see [`Tile::write_fractions`].
+    /// `[rival][pixel]`: see [`Tile::fraction_of`].
     pub fractions: Vec<u16>,
 }
 
@@ -38,10 +39,18 @@ impl Tile<'_> {
             (0..=Label::MAX).filter(|&label| counts[usize::from(label)] >= CELLS_MIN).collect();
         labels.sort_by_key(|&label| Reverse(counts[usize::from(label)]));
         labels.truncate(RIVALS_MAX);
-        let pixels = self.shown.len();
-        let mut fractions = vec![0; labels.len() * pixels];
-        for (&rival, words) in labels.iter().zip(fractions.chunks_exact_mut(pixels)) {
-            self.write_fractions(&vec![rival; pixels], words);
+        let (Layout { height, width, .. }, costs) = (self.layout, self.planes.costs(0, self.model.isa));
+        let (mut fractions, mut planes) = (vec![0; labels.len() * height * width], [[0; AREA]; RIVALS_MAX]);
+        let fraction_of = self.fraction_of();
+        for place in blocks_of(height, width).filter(|_| !labels.is_empty()) {
+            let (top, left) = (place.top as usize, place.left as usize);
+            costs.block(top / SIDE, left / SIDE).write_low_bits(&labels, &mut planes);
+            for (plane, words) in planes.iter_mut().zip(fractions.chunks_exact_mut(height * width)) {
+                plane.iter_mut().for_each(|word| *word = fraction_of(*word));
+                for (y, row) in (top..top + place.height).zip(plane.as_chunks::<SIDE>().0) {
+                    words[y * width + left..][..place.width].copy_from_slice(&row[..place.width]);
+                }
+            }
         }
         self.rivals = Rivals { labels, fractions };
     }
@@ -59,7 +68,7 @@ impl Tile<'_> {
             let slant = layout.slant(group[0] / GROUP_CELLS * GROUP_CELLS);
             let planes = rivals.labels.iter().zip(rivals.fractions.chunks_exact(layout.height * layout.width));
             vectorised!(model.isa, S => for (&label, fractions) in planes {
-                read_rows::<S, i16>(bytemuck::cast_slice(fractions), (*layout, slant), 0, &mut rows);
+                read_rows::<S, i16>(bytemuck::cast_slice(fractions), (*layout, slant), 0, 1, &mut rows);
                 for &index in group {
                     let cell = &mut cells[index];
                     if !cell.palette.names(label) {

@@ -9,7 +9,7 @@ use seamline_model::simd::Simd;
 use seamline_model::{Isa, Side, vectorised};
 
 use super::Tile;
-use super::fetcher::{Fetcher, WHOLE};
+use super::fetcher::{Fetcher, Visit, WHOLE};
 use crate::cell::{Cell, Message, Slot, least_of};
 use crate::lanes::{DEPTH, LANES, Narrow, Vector, Words, dither, from_below, load, repeated, scaled, splat};
 use crate::layout::Spot;
@@ -271,7 +271,7 @@ impl Tile<'_> {
 /// The first half of a sweep over the cells that are awake, which are listed in ascending order.
 fn forward(isa: Isa, cells: &mut [Cell], awake: &[usize], inbox: &mut Inbox, pace: Pace) {
     vectorised!(isa, S => for (i, &index) in awake.iter().enumerate() {
-        let next = Fetcher::of(cells, index, awake[i + 1..].iter().copied());
+        let next = Fetcher::of(Visit::Forward, cells, index, awake[i + 1..].iter().copied());
         inbox.fetch_messages::<S>(cells, &cells[index]);
         if !cells[index].palette.is_metric {
             let is_awake = [Side::Left, Side::Top].map(|side| awake_beside(cells, &cells[index], side).is_some());
@@ -290,7 +290,7 @@ fn forward(isa: Isa, cells: &mut [Cell], awake: &[usize], inbox: &mut Inbox, pac
 /// The second half, which leaves the flows.
 fn backward(isa: Isa, cells: &mut [Cell], awake: &[usize], inbox: &mut Inbox, pace: Pace) {
     vectorised!(isa, S => for (i, &index) in awake.iter().enumerate().rev() {
-        let next = Fetcher::of(cells, index, awake[..i].iter().rev().copied());
+        let next = Fetcher::of(Visit::Backward, cells, index, awake[..i].iter().rev().copied());
         inbox.fetch_flows::<S, false>(cells, &cells[index]);
         let is_awake = [Side::Left, Side::Top].map(|side| awake_beside(cells, &cells[index], side).is_some());
         match (cells[index].palette.is_tree, pace.bits > 0, &mut cells[index]) {

@@ -46,10 +46,9 @@ impl Tile<'_> {
     pub(crate) fn widen(&mut self, costs: &Costs<'_>, awake: &[usize], each: i64, is_suspicious: bool) {
         let bare = awake.iter().filter(|&&index| self.cells[index].is_bare());
         self.screen(costs, bare.map(|&index| (index, self.wish(index))).collect(), true);
-        let (mut blanks, mut wishes) = (Vec::new(), Vec::new());
-        vectorised!(self.model.isa, S => for &index in awake {
-            blanks.extend(self.cells[index].has_rest_within::<S>(BLANK_PART).then_some(index));
-        });
+        let blanks =
+            Vec::from_iter(awake.iter().copied().filter(|&index| self.cells[index].has_rest_within(BLANK_PART)));
+        let mut wishes = Vec::new();
         let shores = self.shore_labels(&blanks);
         for &index in awake.iter().filter(|&&index| self.cells[index].palette.has_rest()) {
             let (cell, mut wish, gap) = (&self.cells[index], self.wish(index), self.local_gap(index));

@@ -82,9 +82,9 @@ impl ByteLogits {
 }
 
 impl ByteCosts {
-    /// For so many words in a nat, which is a power of two.
+    /// For so many words in a nat, which is a power of two. Costs saturate at `most`, and lesser ones give their low bits.
     #[inline(always)]
-    pub fn new(logits: &ByteLogits, words_in_one: f64) -> ByteCosts {
+    pub fn new(logits: &ByteLogits, words_in_one: f64, most: u32) -> ByteCosts {
         let (mut words, mut fractions) = ([0.0; 256], [0.0; 256]);
         let mut costs = ByteCosts { digits: [[0; 256]; 3], least: [0; 256] };
         for byte in 0..256 {
@@ -97,7 +97,7 @@ impl ByteCosts {
         for byte in 0..256 {
             costs.digits[0][byte] =
                 fractions.iter().map(|&other| u64::from(other < fractions[byte])).sum::<u64>() as u8;
-            while words[byte] - words[least] >= u16::MAX.into() {
+            while words[byte] - words[least] >= most.into() {
                 least += 1;
             }
             costs.least[byte] = least as u8;

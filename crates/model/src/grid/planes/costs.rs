@@ -24,6 +24,8 @@ pub struct Costs<'a> {
     bits: i32,
     /// For 16 bits, as soon as they are asked for.
     of_bytes: OnceCell<ByteCosts>,
+    /// And for the low bits of 32.
+    low_of_bytes: OnceCell<ByteCosts>,
     pub(super) isa: Isa,
 }
 
@@ -94,7 +96,13 @@ words!(u16, u32);
 
 impl<'a> Costs<'a> {
     pub(super) fn new(scores: &'a Scores, shift: i32, isa: Isa) -> Costs<'a> {
-        Costs { scores, bits: scores.unit_bits() - shift, of_bytes: OnceCell::new(), isa }
+        Costs {
+            scores,
+            bits: scores.unit_bits() - shift,
+            of_bytes: OnceCell::new(),
+            low_of_bytes: OnceCell::new(),
+            isa,
+        }
     }
 
     pub(super) fn extent(&self) -> Rect {
@@ -103,9 +111,13 @@ impl<'a> Costs<'a> {
 
     /// If the values are bytes without terms.
     pub(super) fn of_plain_bytes(&self) -> Option<&ByteCosts> {
+        self.table(&self.of_bytes, u16::MAX.into())
+    }
+
+    fn table<'t>(&self, table: &'t OnceCell<ByteCosts>, most: u32) -> Option<&'t ByteCosts> {
         let Values::Bytes(_, logits, _) = &self.scores.values else { return None };
-        let make = || vectorised!(self.isa, _S => ByteCosts::new(logits, power_of_two(self.bits)));
-        (!self.scores.has_terms()).then(|| self.of_bytes.get_or_init(make))
+        let make = || vectorised!(self.isa, _S => ByteCosts::new(logits, power_of_two(self.bits), most));
+        (!self.scores.has_terms()).then(|| table.get_or_init(make))
     }
 
     /// All labels but some, which it marks in `is_named`.
@@ -153,6 +165,11 @@ impl<'a> Costs<'a> {
 }
 
 impl Block<'_> {
+    /// Its number among the blocks of its planes, row by row.
+    pub(super) fn number(&self) -> usize {
+        self.place.top as usize / SIDE * self.costs.extent().width.div_ceil(SIDE) + self.place.left as usize / SIDE
+    }
+
     /// The labels in play, in ascending order. All others have the same costs.
     pub fn labels(&self) -> &[Label] {
         match &self.values {
@@ -236,6 +253,25 @@ impl Block<'_> {
                 of_floats(logits.top::<S>(&mut [0.0; AREA]), &own, bits, costs);
             }
         }));
+    }
+
+    /// The low 16 bits of [those](Block::write_wide), in a plane for each of some labels.
+    pub fn write_low_bits(&self, labels: &[Label], planes: &mut [Plane<u16>]) {
+        let Some(table) = self.costs.table(&self.costs.low_of_bytes, u32::MAX) else {
+            let mut wide = [0; AREA];
+            for (&label, plane) in labels.iter().zip(planes) {
+                self.write_wide(label, &mut wide, SIDE);
+                plane.iter_mut().zip(&wide).for_each(|(low, &cost)| *low = cost as u16);
+            }
+            return;
+        };
+        let ((stack, held), mut tops) = (self.bytes(), Tops::BLANK);
+        vectorised!(self.costs.isa, S => {
+            table.write_tops::<S>(stack.top(), held, &mut tops);
+            for (&label, plane) in labels.iter().zip(planes) {
+                table.of_plane::<S>(&tops, stack.plane_of(label).unwrap_or(&[0; AREA]), plane, SIDE);
+            }
+        });
     }
 
     /// Each pixel's best label, and of several the lowest.

@@ -52,7 +52,7 @@ pub use sheet::{
     AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Sheet, Stack, Value, blocks_of, flags_of, flags_of_byte, holes_of,
     raise, square,
 };
-pub use slanted::{Canvas, SLANT, Slanted};
+pub use slanted::{Canvas, Reach, SLANT, Slanted};
 pub use terms::Biases;
 use terms::Terms;
 pub use transpose::transpose;

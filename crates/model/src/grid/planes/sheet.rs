@@ -102,7 +102,7 @@ pub struct Builder<T> {
 }
 
 /// The blocks of so many rows and columns of pixels, row by row.
-pub fn blocks_of(height: usize, width: usize) -> impl Iterator<Item = Rect> {
+pub fn blocks_of(height: usize, width: usize) -> impl ExactSizeIterator<Item = Rect> {
     (0..height.div_ceil(SIDE) * width.div_ceil(SIDE)).map(move |index| block_at(height, width, index))
 }
 

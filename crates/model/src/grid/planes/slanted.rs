@@ -2,9 +2,11 @@
 //!
 //! It touches twice as many blocks as it could fill. So bytes are first laid out as it lies, and only then become costs.
 
+use std::ops::Range;
+
 use super::bytes::{ByteCosts, Tops};
 use super::costs::{Block, Choice, Costs, Limit, copy_rows};
-use super::sheet::{AREA, Plane, SIDE};
+use super::sheet::{AREA, Plane, SIDE, blocks_of};
 use crate::grid::{LABELS_MAX, Label};
 use crate::vectorised;
 
@@ -30,6 +32,39 @@ pub struct Slanted<'a> {
     costs: &'a Costs<'a>,
     /// Each with the place of its first pixel on a canvas.
     blocks: Vec<(Block<'a>, usize)>,
+}
+
+/// A limit on the costs of some planes. It remembers each block's contenders, since three or four parallelograms ask for those.
+pub struct Reach {
+    limit: Limit,
+    /// By block, unless it has not been asked: where its labels lie in the list.
+    places: Vec<Option<Range<u32>>>,
+    labels: Vec<Label>,
+}
+
+impl Reach {
+    /// One of so many `words`, which serves only these planes.
+    pub fn new(costs: &Costs<'_>, words: u16) -> Reach {
+        let blocks = blocks_of(costs.extent().height, costs.extent().width).len();
+        Reach { limit: costs.limit(words), places: vec![None; blocks], labels: Vec::new() }
+    }
+
+    fn contenders(&mut self, block: &Block<'_>, count: usize) -> &[Label] {
+        let Reach { limit, places, labels } = self;
+        let place = places[block.number()].get_or_insert_with(|| {
+            let (start, mut marks) = (labels.len() as u32, [false; LABELS_MAX]);
+            block.contenders(limit, &mut marks[..count]);
+            for (first, marks) in (0..).step_by(8).zip(marks[..count.next_multiple_of(8)].as_chunks::<8>().0) {
+                let mut word = u64::from_le_bytes(marks.map(u8::from));
+                while word != 0 {
+                    labels.push((first + word.trailing_zeros() / 8) as Label);
+                    word &= word - 1;
+                }
+            }
+            start..labels.len() as u32
+        });
+        &labels[place.start as usize..place.end as usize]
+    }
 }
 
 impl Default for Canvas {
@@ -68,9 +103,14 @@ impl<'a> Slanted<'a> {
         Slanted { costs, blocks }
     }
 
-    /// Marks all labels that cost less than `limit` somewhere, and perhaps others.
-    pub fn contenders(&self, limit: &Limit, is_contender: &mut [bool]) {
-        self.blocks.iter().for_each(|(block, _)| block.contenders(limit, is_contender));
+    /// Marks all labels that are within `reach` somewhere, and perhaps others.
+    pub fn contenders(&self, reach: &mut Reach, is_contender: &mut [bool]) {
+        for (block, _) in &self.blocks {
+            reach
+                .contenders(block, is_contender.len())
+                .iter()
+                .for_each(|&label| is_contender[usize::from(label)] = true);
+        }
     }
 
     /// Whether each label is in play in any block that it touches.

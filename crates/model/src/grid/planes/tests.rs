@@ -80,6 +80,9 @@ fn costs_are_the_exact_ones_rounded_down_in_any_type_and_instruction_set() {
                 for label in 0..LABELS {
                     block.write(label as Label, &mut narrow, 2 * SIDE);
                     block.write_wide(label as Label, &mut wide, SIDE);
+                    let mut low_bits = [[0; AREA]];
+                    block.write_low_bits(&[label as Label], &mut low_bits);
+                    assert_eq!(low_bits, [wide.map(|cost| cost as u16)]);
                     assert!((0..AREA).all(|i| narrow[i + i / SIDE * SIDE] == wanted(i, label) as u16));
                     assert!((0..AREA).all(|i| wide[i] == wanted(i, label) as u32));
                 }

@@ -35,16 +35,17 @@ We also found by reading that a run stepped over only one block. `predict` store
 ## What we changed
 | Change | By itself |
 |---|---|
-| The blocks that a run steps over, and one beyond each end, wait in the cache for the next round. A run steps over two blocks | One node owned a sea of 1,600 tiles, and five helpers came after round 1. The two rounds of lifts took 864 reads and 1,199 MB for 1,365 and 1,508. The second took 203 reads for 587 |
+| The blocks that a run steps over, and one beyond each end, wait in the cache for the next round. A run steps over two blocks | One node owned a sea of 1,600 tiles, and five helpers came after round 1. The two rounds of lifts took 864 reads and 1,199 MB for 1,365 and 1,508. The second took 203 reads for 587. The old build also had work ahead of a third round to fetch for |
 | Of more copies than fit, the first stay. A later round begins with those, and the other end is what is given away. A copy whose tile has returned gives way | Only a unit test shows it. Before, a round that went through more copies than fit found none in memory |
 | [Sweeps on cells](coarse-to-fine.md) have sixteen cells in a vector, and hold 96 bytes for each in place of 144 | From 14.0% of the later rounds to 8.0%, with all else that solving cells takes. In a tile it went from 4.8% to 1.3% |
 | A minimum cut first passes each node's excess to the right and downwards | From 6.0% to 2.4%. In round 1 the cuts are about 0.1% either way |
 | A flat block's mean strength is found once, by columns | Finding the flat areas went from 3.8% to 1.7% |
 
-The shares are those of a sea of 12 x 12 tiles in one process. Its digest and its bound were the same after each change. Only the order in which the cells' bound is added up has changed, in floats of 64 bits, and that bound only says when their sweeps end.
+The shares are those of a sea of 12 x 12 tiles in one process. Its digest and its bound were the same before and after. So were the small watershed's digest, and the digests and bounds of 96 hard scenes on a fresh seed after ten rounds. Only the order in which the cells' bound is added up has changed, in floats of 64 bits, and that bound only says when their sweeps end.
 
 ## What stands in the way
 - **A lift in the open sea makes about 70 sweeps of its pixels, which are now over half of the later rounds.** A tile's planes take 11 MB, and [their traffic is the limit](less-work-for-the-same-gap.md). A forward pass needs the whole backward pass before it, so no order of the work keeps them in a core's cache and also keeps the bits.
 - **A softer aim gains little.** With twice the energy lent to a flat pixel (`lent_energy`), the open sea's lifts took about a tenth less time, and with four times about a sixth. Its gap rose from 0.82% to 0.98% and 1.43%. The small watershed's rose from 0.064% to 0.065% with twice. That changes answers, so we left it.
 - Choosing between two labelings pixel by pixel (`icm` and `fuse`) is 8%.
-- A node that is lent a few dozen tiles still makes a request for each row of them, and two to open each shard. Only longer ranges help that.
+- A node that is lent a few dozen tiles still makes a request for each row of them, and has to open each shard. Only longer ranges help that, as [handing over whole shards](one-loop-for-balance.md) gives.
+- A sea with no land at all is not done after its lifts. That of 1,600 tiles still had a gap of 0.13% after 20 rounds, since no ordinary ground makes up for it.

@@ -70,4 +70,4 @@ On the eight rented machines the threads that pass messages between a node and i
 - **A very slow link can still pass for a hang.** That happened once at 7.5 MB/s a node, and we have not found which wait showed no sign of life.
 - **Rims are read a chunk at a time.** A tile needs one line of the chunk beside it, and the chunks of a column lie far apart. Reads under 1.5 MB were over a third of round 1's on four nodes. That holds for the guide as for the scores, so the guide still takes as many reads as they do. Sending that line with round 0's borders would need round 0 to read.
 - **Opening a stored shard takes two requests on each node,** for its head and for its index. That was a tenth of the large run's reads.
-- **A block that a run steps over is dropped,** although the next round wants just those.
+- **A block that a run steps over is dropped,** although the next round wants just those. ([It is kept now](the-rounds-of-the-sea.md).)

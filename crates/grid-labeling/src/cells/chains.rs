@@ -290,3 +290,67 @@ fn send<S: Simd>(
         *message = [Words::of(across), Words::of(down)];
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const LANES: usize = 5;
+
+    /// The bound and the flows after a few sweeps. `at` gives the random words of a cell, or of the face before it.
+    fn swept(
+        lattice: Lattice,
+        distances: &Distances,
+        at: impl Fn((usize, usize), Side) -> [f32; LANES],
+    ) -> (f64, Flows) {
+        let has_area = |place| at(place, Side::Right)[0] > 0.2;
+        let mut cells = Cells {
+            lattice,
+            labels: (0..LANES as Label - 1).collect(),
+            areas: lattice.places().map(|place| has_area(place).into()).collect(),
+            costs: lattice.places().flat_map(|place| at(place, Side::Right)).collect(),
+            strengths: vec![0.0; lattice.faces()],
+        };
+        for (place, side) in lattice.places().flat_map(|place| [(place, Side::Left), (place, Side::Top)]) {
+            if has_area(place) && lattice.beside(place, side).is_some_and(has_area) {
+                cells.strengths[lattice.face(place, side)] = at(place, side)[0];
+            }
+        }
+        let mut flows = Flows::none(&cells);
+        let mut chains = Chains::new(&cells, distances, &flows);
+        chains.sweep(3, Pace { step: 0.1, momentum: 0.85 });
+        (chains.look(f64::MIN, &mut flows), flows)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(24))]
+
+        /// Messages along a row stay in their lane of a vector. Those along a column change lanes, and cross between bands.
+        #[test]
+        fn columns_carry_what_rows_do_on_all_instructions(
+            (rows, columns) in (1..40usize, 1..40usize),
+            words in vec(prop::array::uniform5(0.0..1.0f32), 3 * 40 * 40),
+            table in prop::option::of(vec(0.0..1.0f32, 16)),
+        ) {
+            let at = |(y, x): (usize, usize), side: Side| words[3 * (40 * y + x) + side as usize];
+            let turned = |(y, x), side| at((x, y), [Side::Top, Side::Left, Side::Right][side as usize]);
+            let on = |isa| Distances { labels: LANES - 1, table: table.clone(), isa };
+            let (lattice, other) = (Lattice { rows, columns }, Lattice { rows: columns, columns: rows });
+            let (bound, flows) = swept(lattice, &on(Isa::best()), at);
+            let (other_bound, other_flows) = swept(other, &on(Isa::best()), turned);
+            prop_assert!((bound - other_bound).abs() < 1e-2, "{bound} and {other_bound}");
+            for (y, x) in lattice.places() {
+                let down = flows.at(lattice.face((y, x), Side::Bottom));
+                let across = other_flows.at(other.face((x, y), Side::Right));
+                prop_assert!(down.iter().zip(across).all(|(down, across)| (down - across).abs() < 1e-3));
+            }
+            for isa in Isa::available() {
+                let (its_bound, its_flows) = swept(lattice, &on(isa), at);
+                prop_assert!(its_bound == bound && (0..lattice.faces()).all(|face| its_flows.at(face) == flows.at(face)));
+            }
+        }
+    }
+}

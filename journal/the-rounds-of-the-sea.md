@@ -35,7 +35,7 @@ We also found by reading that a run stepped over only one block. `predict` store
 ## What we changed
 | Change | By itself |
 |---|---|
-| The blocks that a run steps over, and one beyond each end, wait in the cache for the next round. A run steps over two blocks | One node owned a sea of 1,600 tiles, and five helpers came after round 1. The two rounds of lifts took 864 reads and 1,199 MB for 1,365 and 1,508. The second took 203 reads for 587. The old build also had work ahead of a third round to fetch for |
+| The blocks that a run steps over, and one beyond each end, wait in the cache for the next round. A run steps over two blocks | One node owned a sea of 1,600 tiles, and five helpers came after round 1. The two rounds of lifts took 864 reads and 1,199 MB in place of 1,152 and 1,470. The second took 203 reads in place of 495. The six nodes' peak memory rose from 3.1 to 3.6 GiB, of 12. The next row's change was in that run too |
 | Of more copies than fit, the first stay. A later round begins with those, and the other end is what is given away. A copy whose tile has returned gives way | Only a unit test shows it. Before, a round that went through more copies than fit found none in memory |
 | [Sweeps on cells](coarse-to-fine.md) have sixteen cells in a vector, and hold 96 bytes for each in place of 144 | From 14.0% of the later rounds to 8.0%, with all else that solving cells takes. In a tile it went from 4.8% to 1.3% |
 | A minimum cut first passes each node's excess to the right and downwards | From 6.0% to 2.4%. In round 1 the cuts are about 0.1% either way |

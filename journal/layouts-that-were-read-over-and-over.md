@@ -50,8 +50,10 @@ Its 9.1 cents a gigapixel were measured before [tiles ran by rows](tiles-in-the-
 
 Once it is under way, a row of a panel takes its 181 requests and no more. The rest is the opening of the files, the first rows, and on the cluster about 1,300 requests in the ten seconds in which the last tiles were shared out. **We had expected reads to be the gap, and they are now a fifth of the goal.** The cluster read 1.45 times the stored bytes, with shares of only twelve rows of blocks.
 
-The processor time showed something else. A sixth of it went into keeping lists, because each tile on or beside a block hinted at it, and each hint went to all 180 files. A stack now ignores a hint that it has had within the last second. On a window of 1024 x 32768, the samples in the reader's lists, locks and caches fell from 17% to 10%. The two runs' whole times, 20 and 23 s, differ by noise.
-Inflating takes another 17%. Two thirds of the chunks are blank or nearly so, and we did not try to tell those without inflating them.
+With 2c16f4da, which also has the scout and the new hand-overs, that cluster's job gave the same digest. But it took 5,701 reads of its input in place of 5,224, and **1.65 times the bytes.** About 2,100 of the reads came in the last third of round 1. It is one run on each side, and we did not find out which change did it, if any.
+
+The processor time showed something else. A sixth of it went into keeping lists, because each tile on or beside a block hinted at it, and each hint went to all 180 files. A stack now ignores a hint that it has had within the last second. On a window of 1024 x 32768, the samples in the reader's lists, locks and caches fell from 3.4 s to 2.3. The whole runs took 20 and 23 s, and the second spent 3.5 s of that in the kernel, on fresh pages. So the job as a whole is not shown to be quicker.
+Inflating takes another sixth. Two thirds of the chunks are blank or nearly so, and we did not try to tell those without inflating them.
 
 ## An almost empty frame
 

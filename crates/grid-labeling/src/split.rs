@@ -15,7 +15,7 @@ use seamline_model::{LABELS_MAX, Label};
 use serde::{Deserialize, Serialize};
 
 use crate::penalty::{VECTORS_MAX, Way};
-use crate::simd::{LANES, Simd, Word, find};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, find, least};
 use crate::units::Units;
 
 /// A label, and the [code](value_of) of its value.
@@ -32,25 +32,29 @@ pub(crate) struct Split {
 }
 
 /// All labels, the last anchored first.
-struct Recency([Label; LABELS_MAX]);
+struct Recency([u16; LABELS_MAX]);
 
 impl Default for Recency {
     fn default() -> Recency {
-        Recency(std::array::from_fn(|label| label as Label))
+        Recency(std::array::from_fn(|label| label as u16))
     }
 }
 
 impl Recency {
+    #[inline(always)]
     fn take(&mut self, rank: u8) -> Label {
         let label = self.0[usize::from(rank)];
         self.0.copy_within(..usize::from(rank), 1);
         self.0[0] = label;
-        label
+        label as Label
     }
 
+    /// Gives a label's rank, and puts it first.
     #[inline(always)]
-    fn rank(&self, label: Label) -> u8 {
-        self.0.iter().position(|&other| other == label).expect("it has all labels") as u8
+    fn put_first<S: Simd>(&mut self, label: Label) -> u8 {
+        let rank = find::<S, u16>(self.0.as_chunks().0, label.into()) as u8;
+        self.take(rank);
+        rank
     }
 }
 
@@ -84,24 +88,29 @@ pub(crate) struct Coder<'a, W> {
     place: (usize, usize),
     recency: Recency,
     anchors: Vec<Anchor>,
-    /// For each label, all bits if it is one of those.
+    /// For each label, all bits if it is one of those. These lists fill whole vectors, and no anchor moves the lanes
+    /// beyond the last label.
     is_anchored: Vec<i32>,
-    /// That of the last edge.
-    pub vector: Vec<i32>,
+    vector: Vec<i32>,
+    /// While an edge is fitted: where each label's value may lie, and how far outside that it does.
+    lows: Vec<i32>,
+    highs: Vec<i32>,
+    misses: Vec<u32>,
 }
 
 impl<'a, W: Word> Coder<'a, W> {
     pub fn new(units: &'a Units<W>, split: Split) -> Self {
         let (place, recency, anchors) = Default::default();
-        Coder {
-            units,
-            split,
-            place,
-            recency,
-            anchors,
-            is_anchored: vec![0; units.labels],
-            vector: vec![0; units.labels],
-        }
+        let lanes = units.vectors() * LANES;
+        let is_anchored = Vec::from_iter((0..lanes).map(|lane| -i32::from(lane >= units.labels)));
+        let ([vector, lows, highs], misses) = ([(); 3].map(|()| vec![0; lanes]), vec![0; lanes]);
+        Coder { units, split, place, recency, anchors, is_anchored, vector, lows, highs, misses }
+    }
+
+    /// That of the last edge.
+    #[inline(always)]
+    pub fn vector(&self) -> &[i32] {
+        &self.vector[..self.units.labels]
     }
 
     #[inline(always)]
@@ -137,8 +146,8 @@ impl<'a, W: Word> Coder<'a, W> {
     }
 
     #[inline(always)]
-    fn anchor_within(&mut self, label: usize, (low, high): (i32, i32), strength: W) {
-        self.anchor((label as Label, roundest(low, high, self.cap(strength))), strength);
+    fn anchor_within_its_range(&mut self, label: usize, strength: W) {
+        self.anchor((label as Label, roundest(self.lows[label], self.highs[label], self.cap(strength))), strength);
     }
 
     /// Goes on to the next edge of a split that is given.
@@ -155,14 +164,20 @@ impl<'a, W: Word> Coder<'a, W> {
 
     /// Adds an edge, from `a` and `send(b)`. The bound may lose twice the `leeway` there.
     #[inline(always)]
-    pub fn write<S: Simd>(&mut self, strength: W, own: &[W], sent: &[W], leeway: i32) {
-        let pairs = || own.iter().zip(sent).map(|(own, sent)| (own.get() as i32, sent.get() as i32));
-        let least = |pick: fn((i32, i32)) -> i32| pairs().map(pick).fold(i32::MAX, i32::min);
-        let (belief, least_own, least_sent) = (least(|(a, b)| a.wrapping_add(b)), least(|it| it.0), least(|it| it.1));
+    pub fn write<S: Simd>(&mut self, strength: W, own: &[Lanes<W>], sent: &[Lanes<W>], leeway: i32) {
+        let mut sums = [[W::ZERO; LANES]; VECTORS_MAX];
+        for ((sum, own), sent) in sums.iter_mut().zip(own).zip(sent) {
+            *sum = W::In::<S>::load(own).add(Vector::load(sent)).lanes();
+        }
+        let sums = &sums[..own.len()];
+        let least_sum = least::<S, W>(sums);
+        let [belief, least_own, least_sent] =
+            [least_sum, least::<S, W>(own), least::<S, W>(sent)].map(|it| it.get() as i32);
+        let (own, sent) = (own.as_flattened(), sent.as_flattened());
         self.clear();
         if belief - least_own - least_sent > leeway {
             // The best label may stay at 0, or else all those that one of the two tiles favours.
-            let best = pairs().find(|(own, sent)| own + sent == belief).expect("some label has the least").0;
+            let best = own[find::<S, W>(sums, least_sum)].get() as i32;
             let (cap, sixteenths) = (i64::from(self.cap(strength)), 16);
             let rounded = |by: i32| (i64::from(by) * sixteenths + cap - 1) / cap;
             let (up, down) = (best - least_own, belief - best - least_sent);
@@ -180,9 +195,7 @@ impl<'a, W: Word> Coder<'a, W> {
         }
         self.split.counts.push(self.anchors.len() as u16);
         for &(label, code) in &self.anchors {
-            let rank = self.recency.rank(label);
-            self.recency.take(rank);
-            self.split.ranks.push(rank);
+            self.split.ranks.push(self.recency.put_first::<S>(label));
             self.split.codes.push(code);
         }
     }
@@ -198,32 +211,35 @@ impl<'a, W: Word> Coder<'a, W> {
         [low, high]: [i32; 2],
         mut anchors_max: usize,
     ) -> bool {
-        let range = |own: &W, sent: &W| (low.wrapping_sub(sent.get() as i32), high.wrapping_add(own.get() as i32));
-        let mut misses = [[0u32; LANES]; VECTORS_MAX];
+        let labels = self.units.labels;
+        for (((lows, highs), own), sent) in self.lows.iter_mut().zip(&mut self.highs).zip(own).zip(sent) {
+            (*lows, *highs) = (low.wrapping_sub(sent.get() as i32), high.wrapping_add(own.get() as i32));
+        }
+        self.lows[labels..].fill(0);
+        self.highs[labels..].fill(0);
         loop {
             let mut worst = 0;
-            for (((miss, word), own), sent) in misses.as_flattened_mut().iter_mut().zip(&self.vector).zip(own).zip(sent)
+            for (((miss, word), low), high) in self.misses.iter_mut().zip(&self.vector).zip(&self.lows).zip(&self.highs)
             {
-                let (low, high) = range(own, sent);
-                *miss = low.wrapping_sub(*word).max(word.wrapping_sub(high)).max(0) as u32;
+                *miss = low.wrapping_sub(*word).max(word.wrapping_sub(*high)).max(0) as u32;
                 worst = worst.max(*miss);
             }
-            if worst == 0 || self.anchors.len() >= anchors_max.min(own.len()) {
+            if worst == 0 || self.anchors.len() >= anchors_max.min(labels) {
                 return worst == 0;
             }
             // Under Potts no anchor moves another label, so all that are out are anchored at once.
             if !self.units.penalty.is_potts() {
-                let label = find::<S, u32>(&misses, worst);
-                self.anchor_within(label, range(&own[label], &sent[label]), strength);
+                self.anchor_within_its_range(find::<S, u32>(self.misses.as_chunks().0, worst), strength);
                 continue;
             }
-            let misses = &misses.as_flattened()[..own.len()];
-            let count = misses.iter().map(|&miss| u32::from(miss > 0)).sum::<u32>() as usize;
+            let count = self.misses.iter().map(|&miss| u32::from(miss > 0)).sum::<u32>() as usize;
             if count > anchors_max {
                 return false;
             }
-            for label in (0..own.len()).filter(|&label| misses[label] > 0) {
-                self.anchor_within(label, range(&own[label], &sent[label]), strength);
+            for label in 0..labels {
+                if self.misses[label] > 0 {
+                    self.anchor_within_its_range(label, strength);
+                }
             }
             anchors_max = count;
         }

@@ -9,7 +9,7 @@ use crate::interior::{Interior, Start};
 use crate::limits::Limits;
 use crate::proof::{BOUND_BITS, SeamProof, Terms, TileProof};
 use crate::schedule::share;
-use crate::seam::{End, Seam, SeamSums, agree, send};
+use crate::seam::{End, SeamSums, agree, send};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word, vectorised};
 use crate::split::Coder;
@@ -148,26 +148,28 @@ impl<W: Word> Prover for TileSolver<W> {
 
     fn seam_proof(&self, ends: [&[u8]; 2], earlier: Option<&SeamProof>) -> SeamProof {
         let (units, ends) = (&self.units, ends.map(End::decode));
-        let ((terms, gap), mut seam) = (self.terms_of(&ends), Seam::new(units, Side::Right, &ends[0], &ends[1]));
+        let (terms, gap) = self.terms_of(&ends);
         let leeway = (LEEWAY * self.config.tolerance * self.tiling.edge() as f64).min(LEEWAY_MAX);
         let mut coder = Coder::new(units, earlier.map(|it| it.split.clone()).unwrap_or_default());
-        let mut floors = [seam.own.floor, seam.other.floor];
-        let messages = seam.own.messages.chunks_exact(units.vectors());
-        let edges = messages.zip(seam.other.messages.chunks_exact_mut(units.vectors())).zip(&seam.strengths);
-        vectorised!(units.isa, S => for ((own, sent), &strength) in edges {
+        let mut floors = ends.each_ref().map(|end| end.messages.floor);
+        let [mut read_first, mut read_second] = ends.each_ref().map(|end| end.messages.reader(units.labels));
+        let [own, sent] = &mut [(); 2].map(|()| vec![[W::ZERO; LANES]; units.vectors()]);
+        let has_messages = ends.iter().all(|end| !end.messages.is_empty());
+        vectorised!(units.isa, S => for &strength in ends[0].strengths.iter().filter(|_| has_messages) {
             let strength = W::of(strength);
+            read_first(units.penalty.cap(strength), own);
+            read_second(units.penalty.cap(strength), sent);
             if earlier.is_none() && agree::<S, W>(units, own, sent) {
                 coder.split.counts.push(0);
                 continue;
             }
             floors[1] += send::<S, W>(units, Side::Left, strength, sent);
-            let [own, sent] = [own, sent].map(|message| &message.as_flattened()[..units.labels]);
             match earlier {
                 Some(_) => coder.read(strength),
                 None => coder.write::<S>(strength, own, sent, (leeway * f64::from(units.penalty.allowed_cap(strength).get())) as i32),
             }
             let mut least = [i32::MAX; 2];
-            for ((own, sent), &word) in own.iter().zip(sent).zip(&coder.vector) {
+            for ((own, sent), &word) in own.as_flattened().iter().zip(sent.as_flattened()).zip(coder.vector()) {
                 least[0] = least[0].min((own.get() as i32).wrapping_sub(word));
                 least[1] = least[1].min((sent.get() as i32).wrapping_add(word));
             }
@@ -196,9 +198,9 @@ impl<W: Word> Prover for TileSolver<W> {
         vectorised!(units.isa, S => for (message, &strength) in all.chunks_exact_mut(units.vectors()).zip(strengths) {
             let (strength, cap) = (W::of(strength), units.penalty.cap(W::of(strength)));
             coder.read(strength);
-            let least = coder.vector.iter().copied().fold(i32::MAX, i32::min);
+            let least = coder.vector().iter().copied().fold(i32::MAX, i32::min);
             message.fill([cap; LANES]);
-            for (word, value) in message.as_flattened_mut().iter_mut().zip(&coder.vector) {
+            for (word, value) in message.as_flattened_mut().iter_mut().zip(coder.vector()) {
                 *word = cap.min(W::of((value - least) as u32));
             }
             if side.is_first() {

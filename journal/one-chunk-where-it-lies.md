@@ -56,6 +56,8 @@ Painting takes 40 ns a pixel with 180 classes, under a profiler: 23 prove the se
 
 ## What is left
 
+The patch was [later given up](each-pixel-once.md).
+
 1. An update that changes two chunks still copies all. So does any on a disk, or of a map under 131,072 pixels a side.
 2. The map's files are still listed several times, and a patch's record names every chunk that stays. With data everywhere, a country would take about 1,000 requests. The frame of 8 terapixels was not run.
 3. Below 16 gigapixels the pieces are small, so a map takes over 100 writes a gigapixel. Larger ones need the piece's side recorded with each map, since an update must find that of its parent.

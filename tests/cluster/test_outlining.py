@@ -3,6 +3,7 @@
 import os
 import re
 import sys
+import threading
 import warnings
 from pathlib import Path
 
@@ -114,6 +115,32 @@ def test_nodes_that_fail_in_the_middle_change_no_byte(bucket, folders, fault, co
     )
     files, warned = outlined("s3://bucket/map.zarr", cluster=cluster.folder)
     assert met and files == alone and (warned or count < 3)
+
+
+def test_the_squares_of_a_node_that_creeps_are_outlined_by_another(bucket, folders, monkeypatch):
+    """The slow node gets an answer every three seconds, and would need a quarter of an hour for a square."""
+    zarr.create_array("map.zarr", data=codes_of(4), chunks=(5, 5), fill_value=255, zarr_format=2)
+    bucket.upload(Path("map.zarr").absolute())
+    cluster = folders().up("--nodes", 3, "--threads", 1, roots=["s3://bucket"])
+    cluster.voters()
+    alone, turn, is_over, slowed = outlined("s3://bucket/map.zarr"), threading.Lock(), threading.Event(), []
+    cluster.kill(slow := next(name for name in cluster.pids if name != cluster.leader()))
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "slow")
+    cluster.start(slow)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", bucket.env["AWS_ACCESS_KEY_ID"])
+    rig.until(lambda: all(node["up"] for node in cluster.ask("nodes")), "all nodes")
+
+    def meddle(request):
+        if "Credential=slow/" in request.headers["Authorization"] and re.search(r"/\d+\.\d+$", request.key):
+            with turn:
+                slowed.append(request.key)
+                is_over.wait(3)
+
+    bucket.meddle = meddle
+    try:
+        assert outlined("s3://bucket/map.zarr", cluster=cluster.folder) == alone and 0 < len(slowed) < 30
+    finally:
+        is_over.set()
 
 
 def test_a_folder_in_a_store_is_whole_or_refused_by_its_readers(bucket, tmp_path):

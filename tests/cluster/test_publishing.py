@@ -432,3 +432,18 @@ def test_a_job_whose_map_is_put_in_place_slowly_but_steadily_reports_no_pause(fo
     store.proxy.mischief = one_at_a_time
     events = [event["event"] for event in cluster.ask("watch", detach(cluster, MODEL, "-o", f"{store.s3.url}/map.zarr"))]
     assert len(turns) == 16 and events[-1] == "done" and "paused" not in events[events.index("publishing") :]
+
+
+def test_a_publisher_whose_storage_was_silent_while_the_cluster_was_away_only_gives_its_lease_back(folders, store, monkeypatch):
+    monkeypatch.delenv("SEAMLINE_STORE_TIMEOUT")
+    cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={store.s3.url}")
+    cluster.voters()
+    store.strike("/map/.zgroup")
+    job = detach(cluster, "mosaic:8x600", "-o", f"{store.s3.url}/map.zarr")
+    assert store.struck.wait(rig.HANG_SECONDS)
+    others = [name for name in cluster.pids if name not in cluster.publishers()]
+    cluster.freeze(*others)
+    rig.until(lambda: cluster.count_in_logs("publishing is put off"), "a report that nobody takes")
+    store.heal()
+    cluster.thaw(*others)
+    assert ending(cluster, job)["state"] == "done" and cluster.count_in_logs("this node gives its lease back")

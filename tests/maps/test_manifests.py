@@ -62,8 +62,7 @@ def test_each_chunk_is_asked_for_once_and_an_absent_one_never(survey, bucket, tm
 ENTRY = b"<Contents>.*?</Contents>"
 
 
-@pytest.mark.parametrize("habit", ["fails with a token", "ignores start-after"])
-def test_a_long_listing_needs_only_one_way_to_its_next_page(survey, bucket: Bucket, tmp_path, habit: str) -> None:
+def page_in_one_way(bucket: Bucket, habit: str) -> None:
     def meddle(request):
         if habit == "ignores start-after":
             request.query.pop("start-after", None)
@@ -76,8 +75,22 @@ def test_a_long_listing_needs_only_one_way_to_its_next_page(survey, bucket: Buck
             return status, headers, re.sub(ENTRY, lambda _: next(entries), page)
 
     bucket.meddle = meddle
+
+
+@pytest.mark.parametrize("habit", ["fails with a token", "ignores start-after"])
+def test_a_long_listing_needs_only_one_way_to_its_next_page(survey, bucket: Bucket, tmp_path, habit: str) -> None:
+    page_in_one_way(bucket, habit)
     succeed("label", "s3://bucket/a.zarr", *BYTES, "--threads", 2, "-o", tmp_path / "map.npy", env=bucket.env)
     assert (np.load(tmp_path / "map.npy") == survey[1]).all()
+
+
+@pytest.mark.parametrize("habit", ["fails with a token", "ignores start-after"])
+def test_a_long_log_needs_only_one_way_to_its_next_page(bucket: Bucket, habit: str) -> None:
+    page_in_one_way(bucket, habit)
+    bucket.page = 4
+    for seed in range(3):
+        succeed("label", f"mosaic:8x8,seed={seed}", "--threads", 1, "-o", "s3://bucket/map.tif", env=bucket.env)
+    assert sum("/map.tif/log/" in key for key in bucket.objects) == 9
 
 
 def test_a_dry_run_foretells_a_request_for_each_chunk(bucket):

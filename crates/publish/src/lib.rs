@@ -64,12 +64,11 @@ mod zarr;
 
 pub use answers::{Answer, Step};
 pub use authorship::Authorship;
-pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Rights, Terms, Writer};
+pub use draft::{Contents, Draft, Occupant, Original, Part, Published, Receipts, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
 pub use group::Group;
 pub use log::{Claim, Log, Standing};
 pub use parent::Parent;
-pub use placing::Receipts;
 pub use seamline_store::hedge_requests;
 pub use state::{Area, Author, Folder, Position, Version};
 pub use versions::{Kept, Listed};

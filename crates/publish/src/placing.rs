@@ -9,25 +9,12 @@
 //!
 //! Those of a writer who never commits may land at any time. So the next version leaves out no chunk.
 
-use std::collections::BTreeMap;
 use std::io;
-
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Metadata};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::state::{DraftId, Position, State};
 use crate::storage::{Detail, FreeNames, Leftover, Placed, both};
-
-/// What the writer of some parts knows of them. Each item saves their publisher a request.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Receipts {
-    /// The tags that placed chunks were given, by the suffixes of their parts.
-    pub(crate) chunks: Files,
-    /// The [first bytes](crate::Draft::heads) of extras, by their suffixes.
-    pub(crate) heads: BTreeMap<String, Bytes>,
-}
 
 /// Placed chunks have the names of the last version but one, if there was one.
 fn leftover(state: &State) -> Leftover {

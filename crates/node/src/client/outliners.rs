@@ -1,7 +1,8 @@
 //! Sends the squares of a map to the nodes that are to outline them.
 //!
 //! A square comes out the same wherever it is outlined. So that of a node which dies, freezes or cannot read the map goes to
-//! another, and then back to the caller. No fault makes the caller wait for the cluster.
+//! another, and then back to the caller. No fault makes the caller wait for the cluster. An overdue square gets
+//! a second try on a node that has a thread free, since the caller joins the squares in their order.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -10,13 +11,15 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
+use futures_util::stream::{self, FuturesUnordered};
 use reqwest::Method;
 use seamline_products::{Fleet, Order};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::nodes::{broken, send};
+use super::pace::{self, Pace};
 use super::remote::Remote;
 use super::{Client, Interrupt, Place};
 use crate::api::Error;
@@ -63,6 +66,16 @@ struct Sender<'a> {
     remote: &'a Remote,
     news: &'a News,
     nodes: RefCell<BTreeMap<String, Node>>,
+    pace: RefCell<Pace>,
+}
+
+/// A square counts as that of this node until this is dropped.
+struct Turn<'a>(&'a Sender<'a>, String);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.nodes.borrow_mut().get_mut(&self.1).expect("no node is forgotten").squares -= 1;
+    }
 }
 
 impl Client {
@@ -77,7 +90,8 @@ impl Client {
         let outliners = Outliners { orders, news: news.clone(), interrupt: client.interrupt.clone() };
         let serve = move || {
             let Place::Cluster(remote) = &client.place else { unreachable!("it has had nodes") };
-            client.wait(Sender { remote, news: &news, nodes: RefCell::default() }.serve(up, received))
+            let sender = Sender { remote, news: &news, nodes: RefCell::default(), pace: RefCell::default() };
+            client.wait(sender.serve(up, received))
         };
         let thread = std::thread::Builder::new().name("outliners".into()).spawn(serve);
         thread.map(|_| outliners).map_err(|why| Error::Unavailable(format!("cannot start: {why}")))
@@ -140,36 +154,53 @@ impl Sender<'_> {
         self.news.threads.fetch_max(nodes.values().map(|node| node.threads).sum(), Relaxed);
     }
 
-    /// The node that has the least to do for each of its threads.
-    fn choose(&self) -> Option<String> {
+    /// Of some nodes, the one that has the least to do for each of its threads.
+    fn choose(&self, is_wanted: impl Fn(&str, &Node) -> bool) -> Option<Turn<'_>> {
         let mut nodes = self.nodes.borrow_mut();
-        let fit = nodes
-            .iter_mut()
-            .filter(|(_, node)| node.threads > 0 && node.failed_at.is_none_or(|then| then.elapsed() > REST));
+        let is_fit = |node: &Node| node.threads > 0 && node.failed_at.is_none_or(|then| then.elapsed() > REST);
+        let fit = nodes.iter_mut().filter(|(address, node)| is_fit(node) && is_wanted(address, node));
         let (address, node) = fit.min_by_key(|(_, node)| (node.squares << 16) / node.threads)?;
         node.squares += 1;
-        Some(address.clone())
+        Some(Turn(self, address.clone()))
+    }
+
+    /// Gives the node's address with its answer.
+    async fn ask(&self, turn: Turn<'_>, order: &Order) -> (String, Result<Bytes, Error>) {
+        let (nodes, began) = (&self.remote.nodes, Instant::now());
+        let request = nodes.request(&turn.1, Method::POST, "polygons").json(order);
+        let outcome = nodes.while_alive(&turn.1, async { send(request).await?.bytes().await.map_err(broken) }).await;
+        outcome.iter().for_each(|_| self.pace.borrow_mut().note(began.elapsed()));
+        (turn.1.clone(), outcome)
     }
 
     async fn outline(&self, order: &Order) -> Result<Option<Bytes>, Error> {
-        let (nodes, mut reason) = (&self.remote.nodes, None);
-        for _ in 0..TRIES {
-            let Some(address) = self.choose() else { break };
-            let request = nodes.request(&address, Method::POST, "polygons").json(order);
-            let outcome =
-                nodes.while_alive(&address, async { send(request).await?.bytes().await.map_err(broken) }).await;
-            let mut known = self.nodes.borrow_mut();
-            let node = known.get_mut(&address).expect("no node is forgotten");
-            node.squares -= 1;
-            match outcome {
-                Ok(answer) => return Ok(Some(answer)),
-                Err(error @ (Error::Unauthorized(_) | Error::Forbidden(_))) => return Err(error),
+        let (mut tries, mut asked, mut reason) = (FuturesUnordered::new(), Vec::<(String, Instant)>::new(), None);
+        loop {
+            let turn = match asked.last() {
+                _ if asked.len() == TRIES => None,
+                Some((_, since)) if !tries.is_empty() => {
+                    let is_overdue = since.elapsed() > self.pace.borrow().overdue_after();
+                    let is_new = |address: &str| asked.iter().all(|(other, _)| other != address);
+                    self.choose(|address, node| is_overdue && node.squares < node.threads && is_new(address))
+                }
+                _ => self.choose(|_, _| true),
+            };
+            asked.extend(turn.as_ref().map(|turn| (turn.1.clone(), Instant::now())));
+            tries.extend(turn.map(|turn| self.ask(turn, order)));
+            match timeout(pace::LOOK_EVERY, tries.next()).await {
+                Err(_) => {}
+                Ok(None) => break,
+                Ok(Some((_, Ok(answer)))) => return Ok(Some(answer)),
+                Ok(Some((_, Err(error @ (Error::Unauthorized(_) | Error::Forbidden(_)))))) => return Err(error),
                 // The square itself is to blame. If the map is bad, the caller finds that too.
-                Err(error @ (Error::Invalid(_) | Error::Refused(_))) => {
+                Ok(Some((_, Err(error @ (Error::Invalid(_) | Error::Refused(_)))))) => {
                     reason = Some(error.to_string());
                     break;
                 }
-                Err(error) => (node.failed_at, reason) = (Some(Instant::now()), Some(format!("{address}: {error}"))),
+                Ok(Some((address, Err(error)))) => {
+                    reason = Some(format!("{address}: {error}"));
+                    self.nodes.borrow_mut().entry(address).or_default().failed_at = Some(Instant::now());
+                }
             }
         }
         let (count, why) = &mut *self.news.given_back.lock().unwrap();

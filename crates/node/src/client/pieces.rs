@@ -29,6 +29,7 @@ use self::backlog::Backlog;
 use self::roster::{Roster, Worker};
 use super::Place;
 use super::nodes::{broken, send};
+use super::pace::LOOK_EVERY;
 use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote};
 use crate::api::{BestView, Error, JobId};
 use crate::painting::Painted;
@@ -36,9 +37,6 @@ use crate::{machine, release};
 
 /// How often the dealer asks which nodes are up.
 const RENEW_EVERY: Duration = Duration::from_secs(3);
-
-/// How often it looks for pieces that are overdue.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// The most pieces whose blocks are sent to this process. Each may have one of 4 MiB on its way.
 const SENDERS_MAX: usize = 256;
@@ -419,7 +417,12 @@ async fn receive(
     while let Some(word) = words.try_next().await? {
         match word {
             Painted::Stored => {}
-            Painted::Receipts(receipts) => draft.note(piece, receipts),
+            Painted::Receipts(receipts) => {
+                if let Some(save) = draft.note(piece, receipts) {
+                    // A page that is lost costs only a successor's time.
+                    let _ = storing.run(save).await;
+                }
+            }
             Painted::Block(block) => {
                 let begun = writer.take();
                 let begin = draft.piece_writer(piece);

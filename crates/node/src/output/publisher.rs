@@ -133,9 +133,9 @@ impl Publisher {
     /// It goes on until it is ended, since the leader may have missed its last word.
     async fn hold(self: Arc<Self>, job: JobId, lease: Lease) {
         let _logged = Logged::begin(job);
-        let mut published = None;
+        let (mut published, mut was_silent) = (None, false);
         loop {
-            if let Err(error) = self.attempt(job, &lease, &mut published).await {
+            if let Err(error) = self.attempt(job, &lease, (&mut published, &mut was_silent)).await {
                 tracing::info!(%job, %error, "publishing is put off");
             }
             sleep(RETRY_AFTER).await;
@@ -143,7 +143,13 @@ impl Publisher {
     }
 
     /// It fails only if the cluster does not answer. Once it has `published` the files, it needs their storage no more.
-    async fn attempt(&self, job: JobId, lease: &Lease, published: &mut Option<Publication>) -> Result<(), Error> {
+    /// Nor does it try one again that `was_silent`, but only repeats that it gives the lease back.
+    async fn attempt(
+        &self,
+        job: JobId,
+        lease: &Lease,
+        (published, was_silent): (&mut Option<Publication>, &mut bool),
+    ) -> Result<(), Error> {
         let Publisher { service, token, .. } = self;
         if let Some(published) = published {
             return service.record(job, published.clone()).await.map(drop);
@@ -159,11 +165,13 @@ impl Publisher {
         );
         let attempt = Attempt { service, token, lease, status, to, reservation, child, progress: Default::default() };
         let outcome = tokio::select! {
-            outcome = self.in_turn(&attempt, &publication) => outcome,
+            outcome = self.in_turn(&attempt, &publication), if !*was_silent => outcome,
+            () = async {}, if *was_silent => Err(Fault::Silent),
             never = attempt.keep_reporting() => never,
         };
         *published = outcome.as_ref().ok().filter(|it| matches!(it, Publication::Published(_))).cloned();
-        attempt.conclude(outcome, &publication).await
+        *was_silent = matches!(outcome, Err(Fault::Silent));
+        attempt.conclude(outcome, &publication).await.inspect(|()| *was_silent = false)
     }
 
     async fn in_turn(&self, attempt: &Attempt<'_>, publication: &Publication) -> Result<Publication, Fault> {

@@ -2,6 +2,7 @@
 
 mod commit;
 mod owner;
+mod receipts;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -20,11 +21,11 @@ use crate::files::{self, Files, Metadata};
 use crate::layout::{SHARED, STAGED, suffixed};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
-use crate::placing::Receipts;
 use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
 use crate::storage::{Detail, MANY, Obstacle, Placed, both, each};
 use crate::upkeep::Installer;
 pub(crate) use commit::Proposal;
+pub use receipts::Receipts;
 
 /// How long the machines that were in the middle of a request to a store are given to end it, once their claim has been
 /// withdrawn. One that takes longer clears up after itself.
@@ -171,6 +172,7 @@ pub struct Draft {
     /// When the last look began that has found no reason to stop writing parts.
     open_at: Arc<Mutex<Option<Instant>>>,
     receipts: Arc<Mutex<Receipts>>,
+    unsaved_receipts: Arc<Mutex<Receipts>>,
 }
 
 impl Draft {
@@ -187,6 +189,7 @@ impl Draft {
             has_begun: Arc::default(),
             open_at: Arc::default(),
             receipts: Arc::default(),
+            unsaved_receipts: Arc::default(),
             may_be_committed: Arc::default(),
         }
     }
@@ -484,24 +487,6 @@ impl Draft {
         self.put(&Part::Inner(path), &mut &*content, content.len() as u64)
     }
 
-    /// Those that it has for some parts.
-    pub fn receipts_for(&self, parts: &[Part]) -> Receipts {
-        let Receipts { chunks, heads } = &*self.receipts.lock().unwrap();
-        let with_tag = |suffix: String| chunks.get(&suffix).map(|file| (suffix, file.clone()));
-        let with_head = |suffix: String| heads.get(&suffix).map(|head| (suffix, head.clone()));
-        Receipts {
-            chunks: parts.iter().filter_map(Part::inner_suffix).filter_map(with_tag).collect(),
-            heads: parts.iter().map(Part::suffix).filter_map(with_head).collect(),
-        }
-    }
-
-    /// Takes those of another process that writes under its claim.
-    pub fn note(&self, more: Receipts) {
-        let mut own = self.receipts.lock().unwrap();
-        own.chunks.extend(more.chunks);
-        own.heads.extend(more.heads);
-    }
-
     /// Notes as much of an extra's beginning as its publisher [will want](Draft::heads).
     pub fn note_head(&self, part: &Part, head: &[u8]) {
         self.receipts.lock().unwrap().heads.insert(part.suffix(), Bytes::copy_from_slice(head));
@@ -558,9 +543,12 @@ impl Draft {
 
     /// Says of each part whether it has been written, by any process.
     pub fn stored(&self, parts: &[Part]) -> Result<Vec<bool>, OutputError> {
-        let placed = || match self.claim.free_names {
-            Some(_) => Ok(self.look_at_out(&self.log.trace(&self.claim)?.1)?.1),
-            None => Ok(Placed::default()),
+        let placed = || {
+            let state = || self.claim.free_names.as_ref().map(|_| self.log.trace(&self.claim)).transpose();
+            match both(self.log.storage.width(), state, || self.load_receipts())? {
+                (Some((_, state)), ()) => Ok(self.look_at_out(&state)?.1),
+                _ => Ok(Placed::default()),
+            }
         };
         let found = both(self.log.storage.width(), || self.find(parts, Detail::Sizes), placed);
         let (staged, placed) = found.map_err(|cause| self.log.failed(cause))?;

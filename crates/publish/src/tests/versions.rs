@@ -6,10 +6,10 @@ use fastrand::Rng;
 use seamline_io::OutputError;
 
 use super::bucket::{Habits, Server};
-use super::maps::{self, Calls, NAMES, Site};
+use super::maps::{self, Calls, Medium, NAMES, Site};
 use super::world::World;
 use crate::layout::suffixed;
-use crate::{AUXILIARY, Area, Contents, Kept, Part};
+use crate::{AUXILIARY, Area, Contents, Draft, Kept, Part, Terms};
 
 pub fn sites(name: &str) -> [Site; 3] {
     let store = |has_random_tags| {
@@ -274,6 +274,36 @@ fn placed_chunks_show_only_once_they_are_committed_and_go_if_they_never_are() {
             }
         }
         assert_eq!((site.answers(), listing(&site)), (vec![9], vec![(2, Kept::Previous), (3, Kept::Current)]));
+    }
+}
+
+#[test]
+fn a_successor_reads_no_part_whose_receipt_was_saved() {
+    for site in zarr_in_stores() {
+        let Medium::Store(server) = &site.medium else { unreachable!() };
+        let publisher = maps::placing(&site.claim()).unwrap();
+        let [painter, successor] = [(); 2].map(|()| {
+            let mut draft = Draft::new(site.log(), Terms::default());
+            draft.resume(publisher.ticket().clone());
+            draft
+        });
+        let (mut contents, leaf) = (maps::write(&painter, 0).unwrap(), Part::InPlace(Area::Extras, "leaf".into()));
+        painter.note_head(&leaf, b"head");
+        painter.put(&leaf, &mut &b"head and body"[..], 13).unwrap();
+        contents.parts.push(leaf.clone());
+        for part in contents.parts.chunks(1) {
+            publisher.note(painter.receipts_for(part)).iter().for_each(|page| publisher.save(page).unwrap());
+        }
+        // Only their receipts tell these from a stranger's files.
+        for (key, (content, _)) in &mut server.lock().unwrap().objects {
+            if key.contains("/labels/0") || key.ends_with("/leaf") {
+                *content = vec![b'?'; content.len()].into();
+            }
+        }
+        assert_eq!(successor.stored(&contents.parts).unwrap(), [true; 4]);
+        assert_eq!(successor.heads(&[leaf], 4).unwrap(), [&b"head"[..]]);
+        successor.commit(&contents, &|_| Ok(())).unwrap();
+        assert!(site.texts_in(&successor.log.layout.drafts()).is_empty());
     }
 }
 

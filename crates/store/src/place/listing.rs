@@ -1,7 +1,7 @@
 //! Finds the files under a folder. A store gives a thousand at a time, each page after the last, so a long listing is
 //! cut into ranges of names that are listed side by side.
 //!
-//! A page is asked for by the last key before it, where that works. MinIO's token names a cache on one of its machines, and
+//! A page is asked for by the last key before it, where that works and is no folder's. MinIO's token names a cache on one of its machines, and
 //! a request with it may hang however often it is repeated.
 
 use std::collections::BTreeSet;
@@ -267,6 +267,7 @@ impl<E: Send> Listing<'_, E> {
         {
             return self.ask(KeyRange { may_cut: false, ..range }, Position::Token(token)).map(Ok);
         }
+        let last_folder = result.common_prefixes.iter().map(|folder| format!("{folder}/")).max();
         self.folders.lock().unwrap().extend(result.common_prefixes);
         let mut objects = result.objects;
         let is_after = |file: &ObjectMeta| range.after.as_deref().is_none_or(|after| file.location.as_ref() > after);
@@ -300,7 +301,7 @@ impl<E: Send> Listing<'_, E> {
                 }
             }
         }
-        let next = match objects.last().filter(|_| range.may_cut && self.is_recursive) {
+        let next = match objects.last().filter(|last| range.may_cut && last_folder < Some(last.location.to_string())) {
             Some(last) => Position::Key(last.location.to_string(), token),
             None => Position::Token(token),
         };

@@ -6,10 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-/// A piece is overdue after so many times the median of the last so many, and never sooner than this.
-const OVERDUE_FACTOR: f32 = 1.5;
-const DURATIONS_KEPT: usize = 255;
-const OVERDUE_MIN: Duration = Duration::from_secs(2);
+use crate::client::pace::Pace;
 
 /// One piece in so many may get a second try, so that a store which is slow for all gets few more writes.
 const PIECES_FOR_A_SECOND_TRY: usize = 50;
@@ -22,8 +19,7 @@ pub struct Backlog {
     /// Those that have been given back, and then those without such a node.
     loose: VecDeque<usize>,
     under_way: BTreeMap<usize, Tries>,
-    /// Of the last pieces that were finished, the newest last.
-    durations: VecDeque<Duration>,
+    pace: Pace,
     second_tries_left: usize,
 }
 
@@ -70,9 +66,7 @@ impl Backlog {
 
     /// The pieces that are overdue, the oldest first, each with its node.
     pub fn overdue(&self, now: Instant) -> Vec<(usize, String)> {
-        let mut durations = Vec::from(self.durations.clone());
-        let Some(last) = durations.len().checked_sub(1) else { return Vec::new() };
-        let limit = OVERDUE_MIN.max(durations.select_nth_unstable(last / 2).1.mul_f32(OVERDUE_FACTOR));
+        let limit = self.pace.overdue_after();
         let firsts = self.under_way.iter().filter_map(|(&piece, tries)| Some((piece, tries.first.as_ref()?)));
         let mut overdue = Vec::from_iter(firsts.filter(|(_, (_, asked))| now - *asked > limit));
         overdue.sort_by_key(|(_, (_, asked))| *asked);
@@ -97,10 +91,7 @@ impl Backlog {
 
     /// Says whether this try is the first to finish its piece.
     pub fn finish(&mut self, piece: usize, duration: Duration) -> bool {
-        if self.durations.len() == DURATIONS_KEPT {
-            self.durations.pop_front();
-        }
-        self.durations.push_back(duration);
+        self.pace.note(duration);
         self.under_way.remove(&piece).is_some()
     }
 }

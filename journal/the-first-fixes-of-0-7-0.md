@@ -42,7 +42,7 @@ The lesson of those five is an old one. The worst find, AP1, was a false gate th
 | The raster resampled to another CRS | 3.71, 3.85, 3.64 | 3.66, 3.71, 3.72 |
 | `marginals` of 2,048 x 2,048 of it | 3.41, 3.42, 3.37 | 3.32, 3.25, 3.28 |
 
-The first is 4% slower, and nobody has looked for the cause. Numbering each output copies it once more, which is the first suspect. No cluster was timed.
+The first seemed 4% slower, but that [did not repeat](a-pixels-time.md#the-mosaic-was-not-slower). No cluster was timed.
 
 ## Leads that are left
 - The 1,001st unfinished job gets 503, so the program waits without end. Admission counts only the nodes that are up, so a short freeze may refuse a job for good.

@@ -16,6 +16,10 @@ enum Command {
         /// The first.
         #[arg(long, default_value_t = 0)]
         from: u64,
+        // Off by default, since such a seed takes a hundred times as long. See journal/one-loop-for-balance.md.
+        /// Draws fleets of 40 to 128 machines with unequal links, and checks their balance.
+        #[arg(long)]
+        fleets: bool,
     },
     /// Runs one seed, and tells its story.
     Replay {
@@ -24,6 +28,9 @@ enum Command {
         /// Also prints every packet, task, and operation on a disk or etcd.
         #[arg(long)]
         everything: bool,
+        /// The seed is of a sweep with `--fleets`.
+        #[arg(long, conflicts_with = "everything")]
+        fleet: bool,
     },
     /// Times a job on a large cluster, in simulated seconds.
     Time(Box<Trial>),
@@ -31,13 +38,19 @@ enum Command {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Sweep { count, from } => {
-            let sweep = Sweep::of(from..from + count, usize::MAX, None);
+        Command::Sweep { count, from, fleets } => {
+            let seeds = from..from + count;
+            let sweep = if fleets { Sweep::of_fleets(seeds) } else { Sweep::of(seeds, usize::MAX, None) };
             println!("{sweep}");
             sweep.failures.is_empty()
         }
-        Command::Replay { seed, everything } => {
-            let outcome = run(seed, if everything { Detail::Everything } else { Detail::Story }, None);
+        Command::Replay { seed, everything, fleet } => {
+            let detail = if everything { Detail::Everything } else { Detail::Story };
+            let outcome = if fleet {
+                Trial { story: true, ..Trial::drawn(seed) }.check_balance()
+            } else {
+                run(seed, detail, None)
+            };
             outcome.inspect_err(|violation| eprintln!("{violation}")).is_ok()
         }
         Command::Time(trial) => {

@@ -10,6 +10,7 @@ use crate::chronicle::Detail;
 use crate::cluster::Tamper;
 use crate::referee::Violation;
 use crate::run::{Passed, run};
+use crate::timing::Trial;
 
 /// How many failures are spelt out.
 const FAILURES_SHOWN: usize = 30;
@@ -30,6 +31,15 @@ pub struct Sweep {
 impl Sweep {
     /// Runs the seeds in order, and starts no more once this many have failed.
     pub fn of(seeds: Range<u64>, failures_max: usize, tamper: Option<Tamper>) -> Sweep {
+        Sweep::with(seeds, failures_max, |seed| run(seed, Detail::Silent, tamper.clone()))
+    }
+
+    /// The same for [drawn fleets](Trial::drawn).
+    pub fn of_fleets(seeds: Range<u64>) -> Sweep {
+        Sweep::with(seeds, usize::MAX, |seed| Trial::drawn(seed).check_balance())
+    }
+
+    fn with(seeds: Range<u64>, failures_max: usize, run: impl Fn(u64) -> Result<Passed, Violation> + Sync) -> Sweep {
         let shared = Mutex::new((seeds, Sweep::default()));
         let lock = || shared.lock().expect("a run's panic is caught");
         let next = || {
@@ -38,7 +48,7 @@ impl Sweep {
         };
         let work = || {
             while let Some(seed) = next() {
-                let outcome = run(seed, Detail::Silent, tamper.clone());
+                let outcome = run(seed);
                 let sweep = &mut lock().1;
                 match outcome {
                     Ok(Passed { reached, events }) => {
@@ -63,7 +73,7 @@ impl fmt::Display for Sweep {
             writeln!(f, "seed {seed}: {:.300}", violation.to_string())?;
         }
         if let Some(seed) = self.failures.keys().next() {
-            writeln!(f, "Replay one with: cargo run -p seamline-sim -- replay {seed}")?;
+            writeln!(f, "Replay one with: cargo run -p seamline-sim -- replay {seed}, and --fleet if it is one")?;
         }
         write!(
             f,

@@ -3,6 +3,7 @@
 //! Tiles are as many and take as long as in a real job, but compute a [`Toy`], whose records are small. So a trial
 //! shows waiting, balance and the leader's load, and says nothing of the solver or of the bandwidth between nodes.
 
+mod fleets;
 mod links;
 
 use std::collections::BTreeMap;
@@ -217,6 +218,8 @@ pub struct Timing {
     pub first_round: Option<FirstRound>,
     /// The tiles that a machine was told to expect, and that others then passed.
     pub passed_tiles: u64,
+    /// All that the simulator had to play.
+    pub events: u64,
     /// How often a leader took a node for dead.
     pub burials: u64,
     /// The ways of recovering that were needed.
@@ -313,6 +316,7 @@ impl Trial {
             reads_percent: stored.map(|stored| cluster.hosts.iter().map(reads).sum::<u64>() * 100 / stored),
             first_round,
             passed_tiles: cluster.hosts.iter().map(passed).sum(),
+            events: cluster.events(),
             burials: cluster.chronicle.burials,
             reached: cluster.chronicle.reached.clone(),
             leader: loads[loads.len() - 1],

@@ -186,3 +186,23 @@ fn a_long_job_makes_few_writes_to_its_store() {
     let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
     assert!(timing.store_requests.1 <= 300, "{timing}");
 }
+
+/// FL8 and SM3. One machine has a fortieth of the usual link, and another gets an answer that takes twenty minutes.
+#[test]
+fn neither_a_thin_link_nor_a_stuck_thread_holds_up_a_fleet() {
+    let small = Trial { nodes: 8, ..Trial::drawn(0) };
+    for (threads, side, thin_links, trickles) in [(1, 24_576, 1, 0), (1, 24_576, 0, 1), (4, 49_152, 1, 1)] {
+        let links = Links { links: true, thin_links, trickles, ..Links::BOUNDLESS };
+        Trial { threads, side, links, ..small.clone() }
+            .check_balance()
+            .unwrap_or_else(|violation| panic!("{violation}"));
+    }
+}
+
+#[test]
+fn drawn_fleets_stay_in_balance() {
+    // Between them they have every kind of trouble.
+    for seed in [0, 7] {
+        Trial::drawn(seed).check_balance().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}

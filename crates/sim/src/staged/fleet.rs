@@ -143,3 +143,22 @@ fn a_capped_job_uses_its_cores_and_no_more() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+/// It claims to need half a second, and begins on three hosts. Others come one at a time.
+#[test]
+fn a_job_that_was_planned_as_brief_is_handed_to_newcomers() -> Result<(), Violation> {
+    let mut job = job("toy", coast(480, 0, 2, 80).claiming_micros(MILLI), SECOND);
+    // Nothing is lent, so only shards can move.
+    (job.submission.shards, job.submission.cores_max) = (Some(96), NonZero::new(12));
+    let mut world = fleet(config(3), 0, job);
+    world.run_for(10)?;
+    world.scenario.workers = 3..12;
+    for _ in 3..12 {
+        world.add_host();
+        world.run_for(1)?;
+    }
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    let seconds = world.cluster.now() / SECOND;
+    assert!(seconds <= 130, "{seconds} s, where three hosts need 320");
+    world.conclude()
+}

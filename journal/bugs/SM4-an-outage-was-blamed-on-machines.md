@@ -12,4 +12,4 @@
 
 **What it cost.** Three requests every 4 s from each such node, while there is no leader.
 
-**What is left.** The leader still steps down when the store fails, though no other node can do better.
+**The rest.** The leader also stepped down when the store failed, though no other node could do better. It now [stays, and tells the nodes why nothing is saved](../a-leader-that-stays.md).

@@ -223,7 +223,6 @@ def core_nodes_restart(fleet, bucket, tmp_path, is_input_denied_to_them):
     assert goes_on or ("scores.zarr" in status["reason"] and changes < 2), f"{changes} new leaders; {status['reason']}"
 
 
-@pytest.mark.known_bug("FL7", fails_with='goes_on or ("scores.zarr" in status["reason"] and changes < ')
 def test_a_job_that_only_workers_can_read_goes_on_or_names_its_input(fleet, bucket, tmp_path):
     core_nodes_restart(fleet, bucket, tmp_path, is_input_denied_to_them=True)
 

@@ -52,6 +52,8 @@ pub struct Chronicle {
     pub reached: Reached,
     /// How often a leader has taken a node for dead.
     pub burials: u64,
+    /// How often a node has become the leader.
+    pub leaders: u64,
     /// How often a leader has let a job go on. A client may think it more, since nodes hear of a pause one by one.
     pub resumptions: u64,
 }
@@ -69,6 +71,7 @@ impl Chronicle {
     /// Takes note of the way of recovering that a line of a node's log tells of, if any.
     pub fn read_log(&mut self, line: &str) {
         self.burials += u64::from(line.ends_with(" is down"));
+        self.leaders += u64::from(line == "this node leads");
         self.resumptions += u64::from(line.ends_with(" is Running"));
         RECOVERIES.iter().filter(|(phrase, _)| line.contains(phrase)).for_each(|&(_, what)| self.reach(what));
     }

@@ -26,6 +26,7 @@ mod sick_disks;
 mod sources;
 mod standstills;
 mod store;
+mod tenure;
 mod unequal_nodes;
 mod verdicts;
 mod voters;

@@ -75,6 +75,10 @@ pub struct Store {
     pub arbiter_pace: ArbiterPace,
     /// It is probed as if it had failed, since something else has that may be its fault.
     is_suspected: bool,
+    /// Whether it has passed a probe since then.
+    has_passed_probe: bool,
+    /// When any request last failed.
+    failed_at: Option<Duration>,
     /// `None` while a probe is under way.
     next_probe: Option<Duration>,
 }
@@ -165,8 +169,19 @@ impl Store {
     pub fn suspect(&mut self, is_suspected: bool) {
         if is_suspected && !self.is_suspected {
             self.next_probe = self.next_probe.map(|_| Duration::ZERO);
+            self.has_passed_probe = false;
         }
         self.is_suspected = is_suspected;
+    }
+
+    /// Whether the store has passed a probe while it has been suspected.
+    pub fn has_passed_probe(&self) -> bool {
+        self.is_suspected && self.has_passed_probe
+    }
+
+    /// The same, if nothing has failed for so long that an outage would have ended for all other nodes too.
+    pub fn is_shown_to_work(&self, config: &Config, now: Duration) -> bool {
+        self.has_passed_probe() && self.failed_at.is_none_or(|at| now > at + 2 * config.failure_timeout)
     }
 
     /// Why the node can do nothing for a job, if its store is the reason.
@@ -302,7 +317,7 @@ impl Store {
             }
             (Purpose::CreateId, _) => self.writes.push_front((Purpose::ReadId, StoreOp::Get(ID.into(), None))),
             (Purpose::TestConditions(id), StoreReply::Exists) => {
-                (self.id, self.read_failure) = (Some(id), None);
+                (self.id, self.read_failure, self.has_passed_probe) = (Some(id), None, true);
                 // A store may look at the condition first, and only then for room.
                 self.write_failure
                     .take_if(|_| self.write_failed_at.is_none_or(|at| now > at + 2 * config.failure_timeout));
@@ -326,6 +341,7 @@ impl Store {
             Purpose::ListArbiters | Purpose::ReadArbiter | Purpose::TestListing(_) => &mut self.read_failure,
             Purpose::Write(_) | Purpose::CreateId | Purpose::TestConditions(_) => &mut self.write_failure,
         };
+        self.failed_at = Some(now);
         *failure = Some((failure.as_ref().map_or(now, |(since, _)| *since), error.clone()));
         match purpose {
             Purpose::Read(asker) | Purpose::Write(asker) | Purpose::ConfirmAbsence(asker) => {

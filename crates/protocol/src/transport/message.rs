@@ -347,6 +347,8 @@ pub struct Report {
     /// The shards in which it met those errors, as far as it did so in a tile's turn.
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,
+    /// Commits are late, and the node has found nothing wrong with the store.
+    pub store_works: bool,
     pub overflows: Vec<Overflow>,
     /// See [`Room`].
     pub disk_used: u64,
@@ -462,6 +464,8 @@ pub struct News {
     pub watermark: Watermark,
     /// Whether the leader still takes what survivors hold, or the records of a node that the recovery has missed.
     pub is_recovering: bool,
+    /// Why it confirms nothing, if the store is the reason.
+    pub store_error: Option<String>,
     pub users_version: UsersVersion,
     /// See [`Leadership::replicas`](crate::control::leadership::Leadership::replicas).
     pub replicas: Option<u32>,

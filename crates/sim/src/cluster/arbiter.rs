@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use seamline_protocol::{ArbiterStep, Attestation, Input};
 
+use super::bucket::Outage;
 use super::{Cluster, Event, Local};
 use crate::agenda::{MILLI, SECOND};
 
@@ -20,12 +21,13 @@ pub struct Arbiter {
 impl<A> Cluster<A> {
     pub(super) fn attest(&mut self, host: usize, number: u64, attestation: Attestation) {
         let (life, delay) = (self.process(host).life, self.dice.among(10 * MILLI..=120 * MILLI));
-        if !self.arbiter.is_down && self.dice.below(FAILURE_ODDS) > 0 {
+        let is_down = self.arbiter.is_down || self.bucket.outage == Some(Outage::CutOff(host));
+        if !is_down && self.dice.below(FAILURE_ODDS) > 0 {
             return self.agenda.after(delay, Event::Attestation { attestation, host, waiting: Some((life, number)) });
         }
         let error = Input::Ruling(number, Err("the store is out of reach".into()));
         self.schedule(host, self.now() + delay, Local::Input(error));
-        if !self.arbiter.is_down {
+        if !is_down {
             let late = self.dice.scale(MILLI..=15 * SECOND);
             self.agenda.after(late, Event::Attestation { attestation, host, waiting: None });
         }

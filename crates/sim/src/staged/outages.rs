@@ -16,12 +16,12 @@ use crate::referee::Violation;
 use crate::toy::Toy;
 use crate::world::World;
 
-const HOSTS: usize = 48;
-const TILES: u64 = 4096;
+pub const HOSTS: usize = 48;
+pub const TILES: u64 = 4096;
 
 /// A fleet with a job whose round 1 takes each host about a minute and a half, and the count of tiles solved in that round.
 /// As on real nodes, the memory is enough for only a few logs of the worst data at a time.
-fn busy_fleet(shards: u32) -> (World, Arc<AtomicU64>) {
+pub fn busy_fleet(shards: u32) -> (World, Arc<AtomicU64>) {
     let tiling = Tiling::new(Shape { height: 64, width: 64, labels: 2 }, 1).expect("it has tiles");
     let needs = Needs {
         cache_bytes: 1 << 20,
@@ -44,7 +44,7 @@ fn busy_fleet(shards: u32) -> (World, Arc<AtomicU64>) {
     (fleet(config, HOSTS - 3, job), solved)
 }
 
-fn seconds_at_the_end(world: &mut World) -> Result<u64, Violation> {
+pub fn seconds_at_the_end(world: &mut World) -> Result<u64, Violation> {
     world.run_until(|world| world.known[0].ending.is_some())?;
     assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
     Ok(world.cluster.now() / SECOND)

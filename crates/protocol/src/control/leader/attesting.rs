@@ -6,7 +6,7 @@ use super::backups::{BackupReader, BackupWriter};
 use super::commit::{Changes, Committer, Snapshot};
 use super::jobs::Jobs;
 use super::scrubbing::Scrubber;
-use crate::api::{Refusal, Version};
+use crate::api::{Refusal, Version, shortened};
 use crate::control::leadership::Leadership;
 use crate::job::attestation::{Attestation, Attested, Ruling};
 use crate::job::backup::{BackupName, backups_folder};
@@ -102,7 +102,21 @@ impl Attester {
 
     /// Whether that has lasted so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        self.behind_since.is_some_and(|since| cx.since(since) > 2 * cx.store.arbiter_pace.patience(&cx.config))
+        self.has_been_behind(cx, 2)
+    }
+
+    pub fn is_long_stuck(&self, cx: &Context) -> bool {
+        self.has_been_behind(cx, 4)
+    }
+
+    fn has_been_behind(&self, cx: &Context, requests: u32) -> bool {
+        self.behind_since.is_some_and(|since| cx.since(since) > requests * cx.store.arbiter_pace.patience(&cx.config))
+    }
+
+    /// Why nothing is confirmed, if the store is the reason.
+    pub fn obstacle(&self, cx: &Context) -> Option<String> {
+        let error = || cx.store.failure(&cx.config).or(self.error.clone());
+        self.has_been_behind(cx, 1).then(|| error().map_or("the store does not answer".into(), |it| shortened(&it)))
     }
 
     /// The first step of a recovery: drafts all that earlier identities have confirmed. It fails until that is done.

@@ -52,6 +52,7 @@ pub struct Situation<'a> {
     pub is_leading: bool,
     /// See [`is_merging`](super::recovery::is_merging).
     pub is_merging: bool,
+    pub store_error: Option<String>,
 }
 
 impl Broadcaster {
@@ -208,6 +209,7 @@ fn send_news(
         serial: committer.confirmed_serial,
         watermark,
         is_recovering: committer.leadership.recovering || situation.is_merging,
+        store_error: situation.store_error.clone(),
         users_version: jobs.users.version(),
         replicas: committer.leadership.replicas,
         ledgers,

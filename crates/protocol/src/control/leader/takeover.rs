@@ -1,5 +1,6 @@
 //! From winning the leadership to leading: reading etcd, and hearing which copies the nodes have.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::jobs::{Jobs, Rewind};
@@ -19,6 +20,8 @@ pub struct Takeover {
     expected: Option<usize>,
     /// The last leader, which is not waited for.
     predecessor: Address,
+    /// The nodes that run shards of long jobs, and would lose their unsaved work if they were given up.
+    runners: BTreeSet<Place>,
     pub clocks: Clocks,
 }
 
@@ -39,7 +42,9 @@ fn expected_nodes(cx: &Context, last: &Leadership, view: &View) -> Option<usize>
 
 impl Takeover {
     pub fn new(cx: &Context, last: &Leadership, world: &World) -> Takeover {
+        let long_jobs = world.view.jobs.iter().filter(|&(&id, _)| world.plan(id).is_some_and(|plan| plan.is_long));
         Takeover {
+            runners: long_jobs.flat_map(|(_, job)| world.view.runners(job.standing.run)).collect(),
             began: cx.now,
             expected: expected_nodes(cx, last, &world.view),
             predecessor: last.address.clone(),
@@ -75,8 +80,9 @@ impl Takeover {
         let lull = cx.since(nodes.absence().last_turnover.max(self.began));
         let have_workers_come = up.len() * 2 > view.members.iter().filter(|member| member.up).count()
             && lull >= if up.len() > CROWD { 2 * cx.config.heartbeat } else { cx.config.heartbeat / 2 };
-        let is_none_awaited = absent.all(|(_, member)| {
-            member.profile.address == self.predecessor || (have_workers_come && !member.profile.role.is_core())
+        let is_none_awaited = absent.all(|(place, member)| {
+            let is_dispensable = !member.profile.role.is_core() && !self.runners.contains(&place);
+            member.profile.address == self.predecessor || (have_workers_come && is_dispensable)
         });
         let core = nodes.core().count();
         let all_came = self.expected.is_some_and(|expected| core >= expected) && is_none_awaited;

@@ -101,6 +101,9 @@ impl Job {
         if self.awaits_store(cx) {
             return "its logs to move into the store".into();
         }
+        if let Some(error) = nodes.at(cx.address()).and_then(|own| own.input_error(self.committed.job)) {
+            return format!("a core node that can read its input, since one of those decides its rounds: {error}");
+        }
         let (run, round) = (self.committed.run(), self.frontier);
         let slots = nodes.view().slots(run);
         let lost = (0..).zip(slots).filter(|&(shard, _)| copies.reach(shard) < round).count();

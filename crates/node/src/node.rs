@@ -282,7 +282,8 @@ impl Surroundings for Cluster {
     fn attest(&mut self, number: u64, attestation: Attestation, driver: Driver) {
         let Some(arbiter) = self.etcd.arbiter.clone() else { return };
         self.runtime.spawn_blocking(move || {
-            let (backup_bytes, outcome) = (attestation.backup_bytes, arbiter.attest(attestation));
+            let (backup_bytes, outcome) =
+                (attestation.backup_bytes, driver.noting_refusals(|| arbiter.attest(attestation)));
             let leads = matches!(outcome, Ok(seamline_protocol::Ruling::Accepted(_)));
             driver.input(Input::Ruling(number, outcome));
             if leads {

@@ -4,6 +4,7 @@
 //! which every promise is checked.
 
 mod admission;
+mod archiving;
 mod authority;
 mod budget;
 mod decisions;

@@ -1,8 +1,11 @@
 //! Reading logs and results from the store, which any node can do: for its own runner, for a client, or to fold them.
 //!
 //! A log takes a request to the leader, for its lines in the index, and one to the store for each entry. So all who
-//! want one shard share a reading, and its outputs are kept for a while. A reading that fails is dropped, and whoever
-//! wanted it is told to ask elsewhere. Outputs that this node has [made itself](super::outputs) take no request to the store.
+//! want one shard share a reading, and its outputs are kept for a while. Outputs that this node has
+//! [made itself](super::outputs) take no request to the store.
+//!
+//! When a request fails, clients are told to ask elsewhere. But the reading keeps the entries that it has, and goes on when it
+//! is next wanted. It is dropped only if nobody wants it any more, or if others could use its memory better.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -11,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{Round, TileId};
 
+use super::folds::{Folds, confirm_order, is_still_wanted};
 use super::loader::end_of;
 use super::outputs::OwnOutputs;
 use super::packer::{lay_out, unpack};
@@ -34,6 +38,8 @@ const REQUESTS_MAX: usize = 32;
 /// What is asked for beyond so many readings, or so many wishes for one, is asked for again.
 const READINGS_MAX: usize = 4096;
 const WISHES_MAX: usize = 256;
+/// An order to fold goes to another node once its reading has got nothing for so many failure timeouts.
+const FRUITLESS_TIMEOUTS_MAX: u32 = 15;
 /// Its own runners' outputs take at most one part in so many of a node's memory.
 const OWN_OUTPUTS_PART: u64 = 6;
 
@@ -61,14 +67,34 @@ enum Phase {
     Locating(Option<Duration>),
     /// It waits for memory. A result has no lines.
     Queued(Option<Listing>),
-    /// The listing has only the lines of these rounds, and each entry takes its line's place as it comes.
-    Getting { listing: Option<Listing>, rounds: RangeInclusive<Round>, entries: Vec<Option<Entry>>, bytes: u64 },
+    Getting(Getting),
+}
+
+struct Getting {
+    /// It has only the lines of these rounds, and each entry takes its line's place as it comes.
+    listing: Option<Listing>,
+    rounds: RangeInclusive<Round>,
+    entries: Vec<Option<Entry>>,
+    bytes: u64,
+    /// The places of the entries that are neither here nor asked for, the next last.
+    unasked: Vec<usize>,
+    /// A request has failed, and nobody has wanted the reading since.
+    has_failed: bool,
 }
 
 struct Reading {
     wishes: Vec<(Address, Wish)>,
     phase: Phase,
     began: Duration,
+    last_wanted: Duration,
+    /// When it began, or last got an entry.
+    last_step: Duration,
+}
+
+impl Reading {
+    fn is_awaited(&self) -> bool {
+        self.wishes.iter().any(|(_, wish)| !matches!(wish, Wish::Fold(..)))
+    }
 }
 
 #[derive(Default)]
@@ -80,8 +106,7 @@ pub struct Reader {
     own_queue: VecDeque<(ShardId, Object)>,
     /// The requests that are out, each with its reading and its place in that.
     gets: BTreeMap<u64, ((ShardId, Object), usize)>,
-    /// Those for folded logs, each with its shard, and what to tell whom once it is written.
-    puts: BTreeMap<u64, (ShardId, Address, Message)>,
+    folds: Folds,
     getting_bytes: u64,
     /// Shards' outputs as of a round, with their length and the time at which they were last wanted.
     outputs: BTreeMap<(ShardId, Round), (Outputs, u64, Duration)>,
@@ -133,6 +158,9 @@ impl Reader {
         if self.grant_from_memory(cx, world, &asker, of, &wish).is_some() {
             return;
         }
+        if matches!(wish, Wish::Outputs(_)) && ledger.is_archived() && !ledger.has_results_to_store() {
+            return wish.refuse(cx, &asker, Absent::Folded);
+        }
         let is_for_a_client = matches!(wish, Wish::Outputs(_) | Wish::Reports(_));
         let name = (of, if is_for_a_client && ledger.is_archived() { Object::Result } else { Object::Log });
         if !self.readings.contains_key(&name) {
@@ -141,9 +169,18 @@ impl Reader {
             }
             let phase = if name.1 == Object::Log { Phase::Locating(None) } else { Phase::Queued(None) };
             self.queue.extend((name.1 == Object::Result).then_some(name));
-            self.readings.insert(name, Reading { wishes: Vec::new(), phase, began: cx.now });
+            let (began, last_wanted, last_step) = (cx.now, cx.now, cx.now);
+            self.readings.insert(name, Reading { wishes: Vec::new(), phase, began, last_wanted, last_step });
         }
         let reading = self.readings.get_mut(&name).expect("it has just been added");
+        reading.last_wanted = cx.now;
+        if let Phase::Getting(getting) = &mut reading.phase {
+            getting.has_failed = false;
+        }
+        let is_fruitful = cx.since(reading.last_step) < FRUITLESS_TIMEOUTS_MAX * cx.config.failure_timeout;
+        if matches!(wish, Wish::Fold(..)) && !matches!(reading.phase, Phase::Locating(_)) && is_fruitful {
+            confirm_order(cx, &asker, of);
+        }
         if cx.since(reading.began) < 2 * cx.config.failure_timeout && !cx.store.fails_to_read() {
             wish.refuse(cx, &asker, Absent::Coming);
         }
@@ -163,7 +200,7 @@ impl Reader {
         wish: &Wish,
     ) -> Option<()> {
         match *wish {
-            Wish::Fold(..) if self.puts.values().any(|(other, leader, _)| (*other, leader) == (of, to)) => Some(()),
+            Wish::Fold(round, kind) if self.folds.take_repeat(cx, to, of, (round, kind)) => Some(()),
             Wish::Fold(round, Kind::Results) => {
                 let best = world.ledger(of.run.job)?.best_at(round)?;
                 let (outputs, ..) = self.outputs.get(&(of, best))?;
@@ -182,11 +219,11 @@ impl Reader {
     pub fn take_listing(&mut self, cx: &mut Context, world: &World, of: ShardId, listing: Listing) {
         let name = (of, Object::Log);
         let locating = self.readings.extract_if(name..=name, |_, it| matches!(it.phase, Phase::Locating(_))).next();
-        let Some((_, Reading { mut wishes, began, .. })) = locating else { return };
-        wishes.retain(|(asker, wish)| self.grant_from_own(cx, world, asker, of, wish, &listing).is_none());
-        if !wishes.is_empty() {
-            if is_for_own_runner(cx, &wishes) { &mut self.own_queue } else { &mut self.queue }.push_back(name);
-            self.readings.insert(name, Reading { wishes, phase: Phase::Queued(Some(listing)), began });
+        let Some((_, mut reading)) = locating else { return };
+        reading.wishes.retain(|(asker, wish)| self.grant_from_own(cx, world, asker, of, wish, &listing).is_none());
+        if !reading.wishes.is_empty() {
+            if is_for_own_runner(cx, &reading.wishes) { &mut self.own_queue } else { &mut self.queue }.push_back(name);
+            self.readings.insert(name, Reading { phase: Phase::Queued(Some(listing)), ..reading });
         }
     }
 
@@ -223,12 +260,36 @@ impl Reader {
                 cx.send(leader, Message::WantListing(of));
             }
         }
-        while self.gets.len() + self.puts.len() < REQUESTS_MAX
+        while self.gets.len() + self.folds.writes_out() < REQUESTS_MAX
             && let Some(name) = self.next_in_line(cx)
         {
             self.start(cx, world, name);
+            self.ask_for_entries(cx, name, false);
             self.finish_if_complete(cx, world, name);
         }
+        let is_due = |it: &Reading| matches!(&it.phase, Phase::Getting(it) if !it.unasked.is_empty() && !it.has_failed);
+        let due: Vec<_> = self.readings.iter().filter(|(_, it)| is_due(it)).map(|(&name, _)| name).collect();
+        let is_in_the_way = !due.is_empty() && self.is_memory_awaited(cx);
+        due.into_iter().for_each(|name| _ = self.ask_for_entries(cx, name, is_in_the_way));
+    }
+
+    /// Whether somebody waits for a reading that cannot begin before others have ended.
+    fn is_memory_awaited(&self, cx: &Context) -> bool {
+        let is_awaited = |name| self.readings.get(name).is_some_and(Reading::is_awaited);
+        self.getting_bytes >= memory(cx) && self.queue.iter().any(is_awaited)
+    }
+
+    /// Asks for all that a reading lacks, or for a fold that holds nobody up, for as much as the store has room for.
+    fn ask_for_entries(&mut self, cx: &mut Context, name: (ShardId, Object), is_in_the_way: bool) -> Option<()> {
+        let reading = self.readings.get_mut(&name)?;
+        let most = if is_in_the_way || reading.is_awaited() { usize::MAX } else { self.folds.reads_max(cx) };
+        let Phase::Getting(Getting { listing: Some(listing), unasked, .. }) = &mut reading.phase else { return None };
+        while self.gets.len() < most {
+            let place = unasked.pop()?;
+            let span = listing.lines[place].span.expect("a quiet entry takes no request");
+            self.gets.insert(cx.store.ask(StoreOp::Get(span.pack.path(name.0.run), Some(span.range()))), (name, place));
+        }
+        Some(())
     }
 
     /// The runners' readings never wait for memory. They go last, so that a long row of them holds up no client.
@@ -237,21 +298,34 @@ impl Reader {
         has_memory.then(|| self.queue.pop_front()).flatten().or_else(|| self.own_queue.pop_front())
     }
 
-    /// Drops the outputs that nobody has lately wanted, and the readings that the leader does not answer.
+    /// Drops the outputs that nobody has lately wanted, and the readings that get nowhere.
     pub fn tick(&mut self, cx: &Context, world: &World, spare_memory: u64) {
         self.own_bytes_max = memory_for_own(cx, spare_memory);
         self.own.trim(world, self.own_bytes_max);
         let is_recent = |then: Duration| cx.since(then) < 3 * cx.config.failure_timeout;
         let is_forgotten = |of: &ShardId| world.mirror.version(of.run.job).is_forgotten();
         self.outputs.retain(|(of, _), (.., last_wanted)| is_recent(*last_wanted) && !is_forgotten(of));
-        self.readings.retain(|_, reading| !matches!(reading.phase, Phase::Locating(_)) || is_recent(reading.began));
+        self.folds.tick(cx);
+        let is_memory_wanted = self.getting_bytes >= memory(cx) && !self.queue.is_empty();
+        let is_needless = |reading: &Reading| match &reading.phase {
+            Phase::Locating(_) => !is_recent(reading.began),
+            Phase::Getting(getting) if getting.has_failed && is_memory_wanted => {
+                let is_outdone =
+                    !cx.store.fails_to_read() && cx.since(reading.last_step) > 2 * cx.config.failure_timeout;
+                reading.wishes.is_empty() || is_outdone || !is_still_wanted(cx, reading.last_wanted)
+            }
+            Phase::Getting(getting) => !getting.unasked.is_empty() && !is_still_wanted(cx, reading.last_wanted),
+            Phase::Queued(_) => !reading.is_awaited() && !is_still_wanted(cx, reading.last_wanted),
+        };
+        let needless: Vec<_> = self.readings.iter().filter(|(_, it)| is_needless(it)).map(|(&name, _)| name).collect();
+        needless.into_iter().for_each(|name| _ = self.end(name));
     }
 
     fn start(&mut self, cx: &mut Context, world: &World, name @ (of, _): (ShardId, Object)) {
         let Some(Reading { wishes, phase, .. }) = self.readings.get_mut(&name) else { return };
         let Phase::Queued(listing) = phase else { return };
         let mut listing = listing.take();
-        let (mut entries, mut bytes, mut rounds) = (Vec::new(), 0, 0..=Round::MAX);
+        let (mut entries, mut unasked, mut bytes, mut rounds) = (Vec::new(), Vec::new(), 0, 0..=Round::MAX);
         if let Some(listing) = &mut listing {
             let is_unchecked = |(_, wish): &mut (Address, Wish)| !is_checked(wish, listing.checked);
             for (asker, wish) in wishes.extract_if(.., is_unchecked) {
@@ -264,8 +338,7 @@ impl Reader {
             for (place, Indexed { head, span, .. }) in listing.lines.iter().enumerate() {
                 entries.push(span.is_none().then(|| Entry::new(head.clone(), &Body::default())));
                 if let Some(span) = span {
-                    self.gets
-                        .insert(cx.store.ask(StoreOp::Get(span.pack.path(of.run), Some(span.range()))), (name, place));
+                    unasked.push(place);
                     bytes += span.length;
                 }
             }
@@ -275,18 +348,19 @@ impl Reader {
         }
         let bytes = if is_for_own_runner(cx, wishes) { 0 } else { bytes };
         self.getting_bytes += bytes;
-        *phase = Phase::Getting { listing, rounds, entries, bytes };
+        unasked.reverse();
+        *phase = Phase::Getting(Getting { listing, rounds, entries, bytes, unasked, has_failed: false });
     }
 
     /// Takes the outcome of an operation on the store, if it was one of ours.
     pub fn store_done(&mut self, cx: &mut Context, world: &World, op: u64, outcome: &StoreOutcome) {
-        if let Some((_, leader, news)) = self.puts.remove(&op).filter(|_| outcome.is_ok()) {
-            cx.send(&leader, news);
-        }
+        self.folds.store_done(cx, op, outcome);
         let Some((name @ (of, _), place)) = self.gets.remove(&op) else { return };
-        let Some(Phase::Getting { listing, entries, .. }) = self.readings.get_mut(&name).map(|it| &mut it.phase) else {
+        let Some(Reading { phase: Phase::Getting(getting), wishes, last_step, .. }) = self.readings.get_mut(&name)
+        else {
             return;
         };
+        let Getting { listing, entries, unasked, has_failed, .. } = getting;
         let line = listing.as_ref().map(|listing| &listing.lines[place]);
         entries[place] = match (outcome, line) {
             (Ok(StoreReply::Data(bytes)), Some(line)) => unpack(of.run, line, bytes),
@@ -294,7 +368,18 @@ impl Reader {
             _ => None,
         };
         if entries[place].is_some() {
+            *last_step = cx.now;
+            self.folds.note_read();
             return self.finish_if_complete(cx, world, name);
+        }
+        if outcome.is_err() && listing.is_some() {
+            unasked.push(place);
+            *has_failed = true;
+            for (asker, wish) in wishes.extract_if(.., |(_, wish)| matches!(wish, Wish::Outputs(_) | Wish::Reports(_)))
+            {
+                wish.refuse(cx, &asker, Absent::NotYet);
+            }
+            return;
         }
         let span = line.and_then(|line| line.span);
         let wishes = self.end(name).map_or(Vec::new(), |reading| reading.wishes);
@@ -308,7 +393,7 @@ impl Reader {
     fn end(&mut self, name: (ShardId, Object)) -> Option<Reading> {
         self.gets.retain(|_, (reading, _)| *reading != name);
         let reading = self.readings.remove(&name)?;
-        if let Phase::Getting { bytes, .. } = reading.phase {
+        if let Phase::Getting(Getting { bytes, .. }) = reading.phase {
             self.getting_bytes -= bytes;
         }
         Some(reading)
@@ -316,11 +401,12 @@ impl Reader {
 
     fn finish_if_complete(&mut self, cx: &mut Context, world: &World, name @ (of, _): (ShardId, Object)) {
         let is_complete =
-            |it: &Reading| matches!(&it.phase, Phase::Getting { entries, .. } if entries.iter().all(Option::is_some));
+            |it: &Reading| matches!(&it.phase, Phase::Getting(it) if it.entries.iter().all(Option::is_some));
         if !self.readings.get(&name).is_some_and(is_complete) {
             return;
         }
-        let Some(Reading { wishes, phase: Phase::Getting { listing, rounds, entries, .. }, .. }) = self.end(name)
+        let Some(Reading { wishes, phase: Phase::Getting(Getting { listing, rounds, entries, .. }), .. }) =
+            self.end(name)
         else {
             unreachable!("it was complete just now")
         };
@@ -375,8 +461,8 @@ impl Reader {
                     log.iter().position(|entry| entry.head.round == round && entry.head.kind == Kind::Snapshot)?;
                 let pack = Pack::Base { shard: of.shard, round };
                 let (pieces, lines) = lay_out(pack, [(of, &entry::fold(&log[..=last], best)?)]);
-                let op = cx.store.ask(StoreOp::Put(pack.path(of.run), pieces));
-                self.puts.insert(op, (of, to.clone(), Message::Stored(of.run, lines)));
+                let op = StoreOp::Put(pack.path(of.run), pieces);
+                self.folds.write(cx, to, of, (round, kind), op, Message::Stored(of.run, lines));
             }
         }
         Some(())
@@ -415,8 +501,8 @@ impl Reader {
         let (path, sealed_as) = result_path(ledger, of.shard)?;
         let head = Head { since: 0, round: last, kind: Kind::Results, parent: 0, mark: Mark::default() };
         let result = make_result(world, of, ledger.best_at(last)?, outputs)?.seal(sealed_as, head);
-        let op = cx.store.ask(StoreOp::Put(path, vec![result.bytes]));
-        self.puts.insert(op, (of, leader.clone(), Message::ResultStored(of)));
+        let op = StoreOp::Put(path, vec![result.bytes]);
+        self.folds.write(cx, leader, of, (last, Kind::Results), op, Message::ResultStored(of));
         Some(())
     }
 

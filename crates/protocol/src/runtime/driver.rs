@@ -41,6 +41,8 @@ pub enum Input {
     Ruling(u64, Result<Ruling, String>),
     /// The outcome of the [`Output::Store`] with this number. After an error a write may still take effect.
     Store(u64, Result<StoreReply, String>),
+    /// The store was too busy for a request of an [`Output::Store`] or an [`Output::Attest`], which the driver has repeated.
+    StoreBusy,
     /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part. If it stems from a
     /// recovery, the driver must now run an [importer](crate::ImportRequest), and the node waits for that.
     Identity(ClusterIdentity),

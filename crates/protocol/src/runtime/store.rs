@@ -69,6 +69,8 @@ pub struct Store {
     write_failure: Option<(Duration, String)>,
     /// When a write last failed that was no part of a probe.
     write_failed_at: Option<Duration>,
+    /// When it was last too busy for a request.
+    pub refused_at: Option<Duration>,
     patience: Patience,
     /// What each job has taken on this node since the leader was last told.
     pub consumption: BTreeMap<JobId, Consumption>,
@@ -146,6 +148,16 @@ impl Store {
 
     fn last_error(&self) -> Option<&(Duration, String)> {
         [&self.read_failure, &self.write_failure].into_iter().flatten().min()
+    }
+
+    /// Whether it has just been too busy for a request, so that work for which nobody waits should rest.
+    pub fn is_busy(&self, config: &Config, now: Duration) -> bool {
+        self.refused_at.is_some_and(|at| now < at + config.heartbeat)
+    }
+
+    /// Whether that has been so between two orders of the leader.
+    pub fn has_been_busy(&self, config: &Config, now: Duration) -> bool {
+        self.refused_at.is_some_and(|at| now < at + config.failure_timeout / 2)
     }
 
     /// Whether the last read has failed.

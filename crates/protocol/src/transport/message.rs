@@ -81,6 +81,8 @@ pub enum Message {
     BordersFolded(SeamRound),
     /// The leader to any node: fold a log that is in the store, up to a round and into an entry of this kind.
     Fold(ShardId, Round, Kind),
+    /// The answer to such an order that is repeated: the node is at work on it. With whether the store is too busy.
+    Folding(ShardId, bool),
     /// The shard's result is in the store.
     ResultStored(ShardId),
     WantLog(LogRequest),

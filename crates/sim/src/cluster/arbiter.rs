@@ -34,6 +34,9 @@ impl<A> Cluster<A> {
     }
 
     pub(super) fn rule(&mut self, attestation: &Attestation, host: usize, waiting: Option<(u64, u64)>) {
+        if let Some(pause) = self.refuse_if_busy(host, waiting) {
+            return self.agenda.after(pause, Event::Attestation { attestation: attestation.clone(), host, waiting });
+        }
         let ruling = match attestation.step(self.arbiter.content.as_deref()) {
             ArbiterStep::Write(content, ruling) => {
                 self.arbiter.content = Some(content);

@@ -33,6 +33,11 @@ pub struct Bucket {
     pub latency: Micros,
     pub outage: Option<Outage>,
     pub ignores_conditions: bool,
+    /// It refuses the requests beyond so many a second, which their drivers repeat after a while.
+    pub rate_max: Option<u64>,
+    /// The time up to which that rate has been used, and how many requests it has refused.
+    used_until: Micros,
+    pub refusals: u64,
     /// How many requests have read, and how many have written.
     pub reads: u64,
     pub writes: u64,
@@ -164,7 +169,25 @@ impl<A> Cluster<A> {
         }
     }
 
+    /// If the store is too busy for a request, tells its node so, and gives the time until the driver repeats it.
+    pub(super) fn refuse_if_busy(&mut self, host: usize, waiting: Option<(u64, u64)>) -> Option<Micros> {
+        let used_until =
+            self.bucket.used_until.max(self.now().saturating_sub(SECOND)) + SECOND / self.bucket.rate_max?;
+        let (life, _) = waiting?;
+        if used_until <= self.now() || self.hosts[host].process.as_ref().is_none_or(|process| process.life != life) {
+            self.bucket.used_until = used_until.min(self.now());
+            return None;
+        }
+        self.bucket.refusals += 1;
+        let pause = self.dice.scale(50 * MILLI..=3 * SECOND);
+        self.agenda.after(pause, Event::Local { host, life, what: Local::Input(Input::StoreBusy) });
+        Some(pause)
+    }
+
     pub(super) fn affect_bucket(&mut self, op: StoreOp, host: usize, waiting: Option<(u64, u64)>) {
+        if let Some(pause) = self.refuse_if_busy(host, waiting) {
+            return self.agenda.after(pause, Event::StoreEffect { op, host, waiting });
+        }
         self.trace(format_args!("n{host} has the store {op:?}"));
         if matches!(op, StoreOp::Delete(..)) {
             self.notices.push_back(Notice::DeletedInStore);

@@ -43,7 +43,7 @@ pub fn archive_if_stored(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: J
         keepers_among(&disks, holders).len() == disks.replicas
     };
     let has_results = || match plan.store {
-        Some(_) => job.in_store.has_results,
+        Some(_) => job.in_store.has_results || !job.committed.has_results_to_store(),
         None => (0..plan.shards).map(|shard| run.shard(shard)).all(is_stored),
     };
     if job.committed.len() > 0 && !(job.verified && has_results()) {

@@ -73,7 +73,7 @@ impl StoredJobs {
             if is_ours && ledger.len() == 0 && ledger.state().revision == 0 {
                 index.open_empty();
             }
-            self.jobs.insert(id, StoredJob { index, folding: Folding::default(), known_since: None });
+            self.jobs.insert(id, StoredJob { index, folding: Folding::new(), known_since: None });
             self.stirred.insert(id);
         }
     }
@@ -101,6 +101,12 @@ impl StoredJobs {
         if let Some(stored) = self.of_run(of.run) {
             stored.folding.note_done(of.shard);
             stored.index.note_result(of.shard);
+        }
+    }
+
+    pub fn note_folding(&mut self, cx: &Context, node: &Address, of: ShardId, is_store_busy: bool) {
+        if let Some(stored) = self.of_run(of.run) {
+            stored.folding.note_under_way(cx, node, of.shard, is_store_busy);
         }
     }
 

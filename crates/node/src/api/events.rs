@@ -204,7 +204,7 @@ impl Narrator {
 
 /// Without the digits that widening the protocol's figure would make up.
 pub(super) fn progress(status: &JobStatus) -> f64 {
-    (f64::from(status.progress) * 1e4).round() / 1e4
+    (f64::from(status.progress) * 1e6).round() / 1e6
 }
 
 pub(super) fn parse(report: &str) -> Value {

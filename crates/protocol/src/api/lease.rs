@@ -22,8 +22,6 @@ pub struct Lease {
     pub failures: u32,
     /// What a holder has last said that the task waits for.
     pub waits_for: Option<String>,
-    /// How far clients have seen the publication come, and in which second by the leader's clock it got there.
-    pub reached: (u8, u64),
 }
 
 impl Lease {

@@ -3,3 +3,4 @@
 pub mod fetch;
 pub mod front;
 pub mod situation;
+mod standstills;

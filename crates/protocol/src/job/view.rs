@@ -40,16 +40,17 @@ pub struct Standing {
     pub foldable: Round,
     /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
-    /// The thousandths of the frontier round that are done.
-    pub progress: u16,
-    /// The second, by the leader's clock, in which clients last saw it get further. It has none in the queue.
-    pub moved_at: Option<u64>,
-    /// See [`JobStatus::waits_for`](crate::JobStatus::waits_for).
+    /// The millionths of the frontier round's [work](crate::job::ledger::Header::work_in) that are done.
+    pub progress: u32,
+    /// What it waits for, unless the leader has lately seen it get further. Each node decides when to tell its clients.
     pub waits_for: Option<String>,
 }
 
+/// The [progress](Standing::progress) of a round that is done.
+pub const WHOLE_ROUND: u32 = 1_000_000;
+
 /// The part of the way to the first report that round 0, which has none, is taken to be.
-const OPENING_SHARE: f32 = 0.1;
+const OPENING_PART: u32 = 10;
 
 impl Standing {
     pub fn is_running(&self) -> bool {
@@ -64,15 +65,15 @@ impl Standing {
         self.state.clone()
     }
 
-    /// How near the next report is, from 0 to 1.
+    /// How near the next report is, from 0 to 1, in steps of a millionth.
     pub fn progress_to_report(&self) -> f32 {
-        let done = f32::from(self.progress) / 1000.0;
-        match self.frontier {
-            frontier if frontier < self.saved => 0.0,
-            0 => OPENING_SHARE * done,
-            1 => OPENING_SHARE + (1.0 - OPENING_SHARE) * done,
-            _ => done,
-        }
+        let millionths = match self.frontier {
+            frontier if frontier < self.saved => 0,
+            0 => self.progress / OPENING_PART,
+            1 => (WHOLE_ROUND + (OPENING_PART - 1) * self.progress) / OPENING_PART,
+            _ => self.progress,
+        };
+        millionths as f32 / WHOLE_ROUND as f32
     }
 }
 

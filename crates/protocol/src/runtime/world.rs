@@ -1,7 +1,5 @@
 //! What a node believes about the cluster and its jobs.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use seamline_model::Round;
 
@@ -19,7 +17,6 @@ const SHARDS_READ_HERE: u32 = 16;
 #[derive(Default)]
 pub struct World {
     pub view: View,
-    pub clocks: Clocks,
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,
@@ -27,20 +24,6 @@ pub struct World {
     /// Whether the leader has last said that it still takes records from before a recovery.
     pub awaits_records: bool,
     pub decisions: Decisions,
-}
-
-/// The time of day for the leader that made the view and for this node, at one moment.
-#[derive(Clone, Copy, Default)]
-pub struct Clocks {
-    pub of_leader: Duration,
-    pub own: Duration,
-}
-
-impl Clocks {
-    /// A time in the view, by this node's clock.
-    pub fn own_time(self, of_leader: Duration) -> Duration {
-        of_leader.saturating_add(self.own).saturating_sub(self.of_leader)
-    }
 }
 
 impl World {

@@ -413,6 +413,8 @@ pub struct Load {
     pub frontier: Round,
     /// The tiles that have done that round.
     pub tiles_done: u32,
+    /// Their [work](crate::job::ledger::Header::work_in).
+    pub work_done: u64,
     /// The time for the tiles that it could lend, and whether they are of a later round.
     pub backlog: Duration,
     pub is_ahead: bool,
@@ -477,8 +479,6 @@ pub struct News {
     /// With `ledgers`, the node has all that was committed before its session began.
     pub ends_arrears: bool,
     pub view: Option<ViewNews>,
-    /// The leader's time of day.
-    pub wall: std::time::Duration,
     /// How many nodes share the leader's time: the core nodes, and the workers that have lately had news for it.
     pub crowd: u32,
     /// A node that could use help.

@@ -409,6 +409,7 @@ impl Run {
         for (&shard, (runner, _)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
+            load.work_done += self.header.work_in(shard) * u64::from(all - left) / u64::from(all.max(1));
             load.unsaved_work += runner.unsaved_work() / threads;
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
             let steady_pace = runner.pace().filter(|_| runner.is_steady());

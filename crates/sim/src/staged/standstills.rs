@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_model::TileId;
-use seamline_protocol::Config;
+use seamline_protocol::{Config, Voids};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
@@ -171,4 +171,41 @@ fn rounds_that_were_made_again_for_the_last_leader_do_not_put_off_the_reason() -
     world.run_for(8)?;
     assert_always_gives_a_reason(&mut world, 15)?;
     world.conclude()
+}
+
+/// The referee demands the reason of every answer. A leader that is frozen is given up only after seconds.
+#[test]
+fn a_standstill_is_told_in_time_though_the_leader_of_a_crowd_freezes_just_before() -> Result<(), Violation> {
+    let mut world = with_a_stuck_tile(60, 36);
+    world.run_until(|world| world.known[0].sights_without_reason > 0)?;
+    world.run_for(22)?;
+    assert!(world.cluster.freeze(world.leader(), 60 * SECOND));
+    world.run_for(5)?;
+    assert_always_gives_a_reason(&mut world, 30)
+}
+
+/// A thousandth of its round takes 40 s.
+#[test]
+fn a_huge_job_on_one_node_is_seen_to_move() -> Result<(), Violation> {
+    let mut world = World::staged(config(1), 1, vec![job("huge", Toy::in_a_row(10_000, 1), 4 * SECOND)]);
+    world.run_for(120)?;
+    assert!(world.known[0].sights_without_reason > 100 && world.known[0].sights_with_reason == 0);
+    Ok(())
+}
+
+/// KN46. The first half of the tiles have no data, and take no time.
+#[test]
+fn progress_counts_the_tiles_with_data() -> Result<(), Violation> {
+    let (toy, is_void) = (Toy::in_a_row(400, 1), |tile: TileId| tile.0 < 200);
+    let mut coast = job("coast", toy.clone(), SECOND);
+    let cost = move |tile, round| if round == 1 && !is_void(tile) { SECOND } else { MILLI };
+    coast.source = Source::new(Arc::new(toy), Box::new(cost));
+    (coast.submission.voids, coast.submission.shards) = (Voids::sample(400, is_void), Some(20));
+    let mut world = World::staged(config(1), 1, vec![coast]);
+    for seconds in [50, 100, 150] {
+        world.run_until(|world| world.cluster.now() >= seconds * SECOND)?;
+        let (shown, share_of_time) = ((world.known[0].progress - 0.1) / 0.9, seconds as f32 / 200.0);
+        assert!((shown - share_of_time).abs() < 0.05, "{shown} after {seconds} s");
+    }
+    Ok(())
 }

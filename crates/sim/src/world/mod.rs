@@ -27,6 +27,7 @@ use crate::etcd::{ROUND_EVERY, Registry};
 use crate::fault::Fault;
 use crate::hardship::Hardship;
 use crate::host::Host;
+use crate::reasons::{Sights, Witness};
 use crate::referee::{Known, Promise, Referee, Violation, require};
 use crate::scenario::{EtcdKind, FAR_ETCD_SEEDS, FLEET_SEEDS, Scenario, TURNOVER_SEEDS};
 
@@ -70,6 +71,7 @@ pub struct World {
     pub uploads_lost_at: Micros,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
+    sights: Sights,
     /// Clients who have last had an answer before this time ask no more.
     dismissed_at: Micros,
     /// The events before the present period.
@@ -182,6 +184,7 @@ impl World {
             uploads_lost_at: 0,
             questions,
             tickets,
+            sights: Sights::default(),
             dismissed_at: 0,
             earlier_events: 0,
         };
@@ -497,6 +500,9 @@ impl World {
         }
         if self.operator.last_usable + PAUSE_WITHIN < self.cluster.now() {
             self.note_service();
+        }
+        if let Some(witness) = Witness::of(&self.cluster.hosts[host]) {
+            self.sights.judge(witness, asked, self.cluster.now(), reply)?;
         }
         let must_pause = self.must_pause(host, asked);
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);

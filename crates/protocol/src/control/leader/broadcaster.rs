@@ -216,7 +216,6 @@ fn send_news(
         knows_every_job,
         ends_arrears,
         view,
-        wall: cx.wall,
         crowd: crowd as u32,
         lender,
         discard: std::mem::take(&mut peer.discard),

@@ -1,17 +1,13 @@
 //! Gives each output that is to be written to one node, and to another if that one dies or gives it back.
-//!
-//! Only the leader knows how long clients have seen no progress, whoever has held the lease meanwhile and whatever they have
-//! done. So it gives a reason of its own if the holder has none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::jobs::{Jobs, standstill};
+use super::jobs::Jobs;
 use super::nodes::Board;
 use crate::api::{Address, JobId, Lease, LeaseReport, Member, Publication, ReleaseCause, shortened};
 use crate::job::view::{Change, View};
 use crate::runtime::context::Context;
-use crate::runtime::world::Clocks;
 
 /// A node that has given a lease back is the last choice for a new task for this long.
 const AVOIDED_FOR: Duration = Duration::from_secs(600);
@@ -23,30 +19,21 @@ pub struct Lessor {
 }
 
 impl Lessor {
-    pub fn tick(&mut self, cx: &Context, board: &mut Board, jobs: &mut Jobs) {
+    pub fn tick(&mut self, cx: &Context, board: &mut Board, jobs: &Jobs) {
         self.last_releases.retain(|_, then| cx.since(*then) < AVOIDED_FOR);
         for id in board.view.leases.keys().copied().collect::<Vec<_>>() {
             self.review(cx, board, jobs, id);
         }
     }
 
-    /// Goes on counting from the steps that the last leader has recorded.
-    pub fn inherit(board: &mut Board, clocks: Clocks) {
-        for (id, lease) in board.view.leases.clone() {
-            let reached = (lease.reached.0, clocks.own_time(Duration::from_secs(lease.reached.1)).as_secs());
-            board.post(Change::Lease(id, Some(Lease { reached, ..lease })));
-        }
-    }
-
     /// Sees to it that a job has a lease, on a node that is up, for just as long as it is publishing.
-    pub fn review(&self, cx: &Context, board: &mut Board, jobs: &mut Jobs, id: JobId) {
+    pub fn review(&self, cx: &Context, board: &mut Board, jobs: &Jobs, id: JobId) {
         let ledger = jobs.get(id).map(|job| &job.committed).filter(|ledger| ledger.is_publishing());
         let lease = ledger.and_then(|ledger| {
             let publication = &ledger.state().publication;
-            let lease = self.due(cx.address(), &board.view, id, matches!(publication, Publication::Abandoning(_)))?;
-            Some(Lease { reached: reached(board.view.leases.get(&id), publication.rank(), cx.wall), ..lease })
+            self.due(cx.address(), &board.view, id, matches!(publication, Publication::Abandoning(_)))
         });
-        post(cx, board, jobs, id, lease);
+        post(board, id, lease);
     }
 
     /// Says whether the report is about the lease that is in force.
@@ -54,7 +41,6 @@ impl Lessor {
         &mut self,
         cx: &Context,
         board: &mut Board,
-        jobs: &mut Jobs,
         (id, holder, attempt): (JobId, &Address, u32),
         report: LeaseReport,
     ) -> bool {
@@ -72,7 +58,7 @@ impl Lessor {
                 passed_on(&board.view, counted, successor)
             }
         };
-        post(cx, board, jobs, id, Some(next));
+        post(board, id, Some(next));
         true
     }
 
@@ -116,26 +102,7 @@ fn passed_on(view: &View, lease: Lease, successor: Option<Address>) -> Lease {
     Lease { holder: next.unwrap_or(&lease.holder).clone(), attempt: lease.attempt + 1, ..lease }
 }
 
-/// See [`Lease::reached`]. If the lease of a publication that has begun was lost, that may have stood still for any time.
-fn reached(lease: Option<&Lease>, rank: u8, wall: Duration) -> (u8, u64) {
-    match lease {
-        Some(lease) if lease.reached.0 == rank => lease.reached,
-        None if (1..=100).contains(&rank) => (rank, 0),
-        _ => (rank, wall.as_secs()),
-    }
-}
-
-fn post(cx: &Context, board: &mut Board, jobs: &mut Jobs, id: JobId, lease: Option<Lease>) {
-    let waits_for = lease.as_ref().and_then(|lease| {
-        let is_still = standstill::is_long_ago(cx, Duration::from_secs(lease.reached.1));
-        let awaited = "its storage, or the nodes that make its pieces";
-        lease.waits_for.clone().or_else(|| is_still.then(|| standstill::reason(cx, awaited)))
-    });
-    if jobs.get(id).is_some_and(|job| job.publisher_waits_for != waits_for)
-        && let Some(job) = jobs.edit(id)
-    {
-        job.publisher_waits_for = waits_for;
-    }
+fn post(board: &mut Board, id: JobId, lease: Option<Lease>) {
     if board.view.leases.get(&id) != lease.as_ref() {
         board.post(Change::Lease(id, lease));
     }
@@ -177,14 +144,6 @@ mod tests {
         assert_eq!(review_by("c", &mut copy, false), first);
         copy.members[1].up = false;
         assert_eq!(review_by("c", &mut copy, false), Lease { holder: "c".into(), attempt: 1, ..first });
-    }
-
-    #[test]
-    fn only_a_step_that_clients_see_restarts_the_clock() {
-        let (lease, now) = (Lease { reached: (40, 100), ..Lease::default() }, Duration::from_secs(130));
-        let successor = passed_on(&view_of("ab"), lease, None);
-        assert_eq!([40, 41].map(|rank| reached(Some(&successor), rank, now)), [(40, 100), (41, 130)]);
-        assert_eq!([0, 40].map(|rank| reached(None, rank, now)), [(0, 130), (40, 0)]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::jobs::{Jobs, Rewind};
+use super::jobs::{Jobs, Rewind, Standstill};
 use super::nodes::Nodes;
 use super::sessions::mark_down;
 use crate::api::Address;
@@ -11,7 +11,7 @@ use crate::control::follower::CROWD;
 use crate::control::leadership::Leadership;
 use crate::job::view::{Change, Place, View};
 use crate::runtime::context::Context;
-use crate::runtime::world::{Clocks, World};
+use crate::runtime::world::World;
 
 pub struct Takeover {
     /// When the leadership was won, and later when etcd had been read.
@@ -22,7 +22,6 @@ pub struct Takeover {
     predecessor: Address,
     /// The nodes that run shards of long jobs, and would lose their unsaved work if they were given up.
     runners: BTreeSet<Place>,
-    pub clocks: Clocks,
 }
 
 /// How many core nodes a new leader should hear from, if anything says so.
@@ -48,19 +47,6 @@ impl Takeover {
             began: cx.now,
             expected: expected_nodes(cx, last, &world.view),
             predecessor: last.address.clone(),
-            clocks: world.clocks,
-        }
-    }
-
-    /// Counts each job's standstill from before the change of leader. A process alone has kept no client waiting.
-    pub fn inherit_standstills(&self, cx: &Context, nodes: &Nodes, jobs: &mut Jobs) {
-        if cx.config.is_alone() {
-            return;
-        }
-        for id in jobs.ids(|job| job.plan().is_some() && !job.committed.has_ended()) {
-            if let Some(job) = jobs.edit(id) {
-                job.inherit_standstill(cx, nodes, self.clocks);
-            }
         }
     }
 
@@ -116,6 +102,7 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
         match jobs.edit(standing.run.job).filter(|job| job.committed.run() == standing.run && job.plan().is_some()) {
             Some(job) => {
                 job.frontier = job.frontier.max(standing.frontier.min(job.committed.len()));
+                job.progress = if job.frontier == standing.frontier { standing.progress } else { 0 };
                 job.retired |= standing.retired && standing.saved == job.committed.len();
             }
             None => nodes.board.post(Change::Remove(standing.run.job)),
@@ -124,6 +111,7 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
     for id in jobs.ids(|_| true) {
         let folded = jobs.copies(jobs[id].draft.run()).map_or(0, |copies| copies.most_folded());
         let Some(job) = jobs.edit(id) else { continue };
+        job.standstill = Standstill::since_a_takeover(job);
         let has_results = nodes.up.values().any(|peer| peer.results.contains_key(&job.draft.run()));
         if job.draft.is_rewound() && job.draft.drops_decisions() {
             job.rewind(cx, Rewind::HalfDecided);

@@ -430,7 +430,6 @@ mod tests {
             foldable: 3,
             retired: true,
             progress: 0,
-            moved_at: None,
             waits_for: None,
         }));
         world.view.apply(&Change::Replicas { job: run.job, first: 0, count: 1, replicas: vec![0, 1] });

@@ -13,6 +13,7 @@ use std::time::Duration;
 use seamline_model::{Decision, InputError, Round};
 
 use super::copies::{Copies, KnownCopy, STORE};
+use super::standstill::Standstill;
 use super::sums::Totals;
 use crate::api::{Claim, JobId, JobState, Recomputed, Version, with_short_reason};
 use crate::control::leader::nodes::Board;
@@ -95,33 +96,16 @@ pub struct Job {
     pub hold: Hold,
     /// The job for which it was paused.
     pub yielded_to: Option<JobId>,
-    pub progress: u16,
+    /// See [`Standing::progress`], and the work of a whole round, once that has been counted.
+    pub progress: u32,
+    pub(super) work_of_a_round: Option<u64>,
     /// How many tiles had done the frontier round when that was last looked at.
     last_tiles_done: u64,
     pub standstill: Standstill,
-    /// What the leader's driver waits for, if it has long got no further with the job's output.
-    pub publisher_waits_for: Option<String>,
     /// What it has used beyond what the draft has, and when the draft was last brought up to date.
     pub unsaved_spending: Spending,
     pub spending_saved_at: Duration,
     pub throttle: super::Throttle,
-}
-
-/// See [`super::standstill`].
-#[derive(Default)]
-pub struct Standstill {
-    /// The next new round, and the most tiles that have been seen to have done that round.
-    pub(super) reached: (Round, u64),
-    /// The time of day since which it has been running or paused without getting further.
-    pub moved_at: Option<Duration>,
-    pub(super) reason: Option<String>,
-}
-
-impl Standstill {
-    /// Why the job stands still, unless it has got past that round since it was last looked at.
-    pub fn reason(&self, round: Round) -> Option<&String> {
-        self.reason.as_ref().filter(|_| self.reached.0 == round)
-    }
 }
 
 impl Job {
@@ -153,9 +137,9 @@ impl Job {
             hold: Hold::None,
             yielded_to: None,
             progress: 0,
+            work_of_a_round: None,
             last_tiles_done: 0,
             standstill: Standstill::default(),
-            publisher_waits_for: None,
             unsaved_spending: Spending::default(),
             spending_saved_at: cx.now,
             throttle: Default::default(),
@@ -362,7 +346,9 @@ impl Job {
         let new = self.standing();
         match old {
             Some(old) if *old == new => {}
-            Some(old) if *old == (Standing { progress: old.progress, moved_at: old.moved_at, ..new.clone() }) => {
+            Some(old)
+                if *old == (Standing { progress: old.progress, waits_for: old.waits_for.clone(), ..new.clone() }) =>
+            {
                 board.post_quietly(Change::Standing(new))
             }
             _ => board.post(Change::Standing(new)),
@@ -383,16 +369,7 @@ impl Job {
 
             retired: self.retired,
             progress: self.progress,
-            moved_at: self.standstill.moved_at.map(|time| time.as_secs()),
-            waits_for: self.waits_for().cloned(),
-        }
-    }
-
-    fn waits_for(&self) -> Option<&String> {
-        if self.committed.has_ended() {
-            self.publisher_waits_for.as_ref().filter(|_| self.committed.is_publishing())
-        } else {
-            self.standstill.reason(self.next_new_round()).filter(|_| self.state == JobState::Running)
+            waits_for: self.standstill.awaited.clone().filter(|_| !self.committed.has_ended()),
         }
     }
 }

@@ -9,7 +9,7 @@ mod job;
 mod loss;
 mod pages;
 mod spending;
-pub mod standstill;
+mod standstill;
 mod sums;
 mod throttle;
 
@@ -20,6 +20,7 @@ pub use copies::{Copies, KnownCopy, STORE};
 pub use job::{Hold, Job};
 pub use loss::Rewind;
 use seamline_model::Round;
+pub use standstill::Standstill;
 use throttle::Throttle;
 
 use super::budget::Budget;

@@ -1,9 +1,8 @@
-//! A job that may run, and yet gets no further, says what it waits for.
+//! How far a job has come in its round, and the words for what it waits for.
 //!
-//! This only informs. A node whose disk or input hangs reports that by itself, and loses its work to the others. What is
-//! left is work that is merely slow, which must be allowed to finish, and whatever nobody has foreseen.
-//!
-//! A job gets further only when its clients can see that. So it is no step to make lost tiles or lost rounds again.
+//! Whether it has stood still for long is for [each node](crate::gateway) to say. This only informs. A node whose disk or input
+//! hangs reports that by itself, and loses its work to the others. What is left is work that is merely slow, which must be
+//! allowed to finish, and whatever nobody has foreseen.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,15 +10,15 @@ use std::time::Duration;
 use seamline_model::Round;
 
 use super::copies::Copies;
-use super::job::{Job, Standstill};
+use super::job::Job;
 use crate::api::JobState;
 use crate::control::leader::nodes::Nodes;
-use crate::job::view::Place;
+use crate::job::view::{Place, WHOLE_ROUND};
 use crate::runtime::context::Context;
-use crate::runtime::world::Clocks;
+use crate::transport::message::Load;
 
-/// A job stands still after so many failure timeouts. That is long enough for a hung disk to be reported first.
-const TIMEOUTS: u32 = 6;
+/// To find the words takes a look at every shard. So a job has none until it has made no step for so many failure timeouts.
+const WORDLESS_TIMEOUTS: u32 = 2;
 
 /// A reason names no more nodes than this.
 const NAMED_MAX: usize = 3;
@@ -27,11 +26,34 @@ const NAMED_MAX: usize = 3;
 /// What a job waits for that is paused, or has just been taken over.
 const RESTART: &str = "its work to start again";
 
+#[derive(Default)]
+pub struct Standstill {
+    /// The number of saved rounds and the progress of the next, when the job was last looked at.
+    reached: Option<(Round, u32)>,
+    /// When this leader last saw those rise.
+    last_step: Option<Duration>,
+    pub(super) awaited: Option<String>,
+    /// When those words are next brought up to date.
+    next_look: Duration,
+}
+
+impl Standstill {
+    /// A job that this leader has not seen make a step may have stood still for any time.
+    pub fn since_a_takeover(job: &Job) -> Standstill {
+        Standstill { reached: Some(job.reach()), awaited: Some(RESTART.into()), ..Standstill::default() }
+    }
+}
+
 impl Job {
-    /// How many tiles have done the frontier round.
-    pub fn tiles_done(&self, nodes: &Nodes) -> u64 {
+    /// What the nodes have reported of the frontier round.
+    fn loads<'a>(&self, nodes: &'a Nodes) -> impl Iterator<Item = &'a Load> {
         let loads = nodes.up.values().filter_map(|peer| peer.loads.get(&self.committed.run()));
-        loads.filter(|load| load.frontier == self.frontier).map(|load| u64::from(load.tiles_done)).sum()
+        loads.filter(|load| load.frontier == self.frontier)
+    }
+
+    /// How many tiles have done that round.
+    pub fn tiles_done(&self, nodes: &Nodes) -> u64 {
+        self.loads(nodes).map(|load| u64::from(load.tiles_done)).sum()
     }
 
     /// See [`JobStatus::recomputing`](crate::JobStatus::recomputing).
@@ -41,53 +63,31 @@ impl Job {
         self.plan().filter(|_| is_remade).map(|plan| rounds * u64::from(plan.outline.tiles) + self.tiles_done(nodes))
     }
 
-    /// The most tiles that make so many thousandths of a round, rounded down.
-    fn most_tiles_in(&self, thousandths: u16) -> u64 {
-        let tiles = self.plan().map_or(0, |plan| u64::from(plan.outline.tiles));
-        ((u64::from(thousandths) + 1) * tiles).saturating_sub(1) / 1000
-    }
+    /// Brings its progress up to date, and the words for what it waits for.
+    pub fn note_progress(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies) {
+        let Some(header) = self.committed.header.clone() else { return };
+        let all =
+            self.work_of_a_round.get_or_insert_with(|| (0..header.plan.shards).map(|it| header.work_in(it)).sum());
+        let (all, done) = (u128::from(*all), self.loads(nodes).map(|load| u128::from(load.work_done)).sum::<u128>());
+        self.progress = self.progress.max((done.min(all) * u128::from(WHOLE_ROUND) / all.max(1)) as u32);
 
-    /// Goes on counting from the step that the view records, or else from the job's last round or its submission.
-    pub fn inherit_standstill(&mut self, cx: &Context, nodes: &Nodes, clocks: Clocks) {
-        let submitted = self.committed.header.as_ref().map_or(cx.wall, |header| header.submitted);
-        let mut moved_at = Some(submitted + self.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed));
-        let mut most_done = self.tiles_done(nodes);
-        if let Some(standing) = nodes.view().standing(self.committed.run()).filter(|it| it.frontier == self.frontier) {
-            self.progress = standing.progress;
-            moved_at = standing.moved_at.map(|second| clocks.own_time(Duration::from_secs(second)));
-            let done_before = self.most_tiles_in(standing.progress);
-            if most_done > done_before && !self.is_catching_up() {
-                // Tiles were finished while nobody led.
-                moved_at = Some(cx.wall);
-            }
-            most_done = most_done.max(done_before);
+        let reach = self.reach();
+        if self.standstill.reached.replace(reach).is_some_and(|before| reach > before) {
+            self.standstill.last_step = Some(cx.now);
         }
-        let reached = (self.next_new_round(), if self.is_catching_up() { 0 } else { most_done });
-        let reason = moved_at.filter(|&then| is_long_ago(cx, then)).map(|_| reason(cx, RESTART));
-        self.standstill = Standstill { reached, moved_at, reason };
-    }
-
-    /// Looks whether the job has got further, given how many tiles have done its frontier round.
-    pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
-        let (round, most_done) = self.standstill.reached;
-        let tiles_done = if self.is_catching_up() { 0 } else { tiles_done };
-        let is_queued = matches!(self.state, JobState::Queued(_));
-        if self.next_new_round() != round || tiles_done > most_done || is_queued {
-            let moved_at = (!is_queued).then_some(cx.wall);
-            self.standstill = Standstill { reached: (self.next_new_round(), tiles_done), moved_at, reason: None };
-            return;
-        }
-        // A pause has a reason of its own. But the job may be resumed in vain, over and over, so its time counts.
-        let is_paused = self.state != JobState::Running;
-        if is_long_ago(cx, *self.standstill.moved_at.get_or_insert(cx.wall)) {
-            let awaited = if is_paused { RESTART.into() } else { self.awaited(cx, nodes, copies) };
-            self.standstill.reason = Some(reason(cx, &awaited));
+        let still_for = self.standstill.last_step.map_or(cx.wall.saturating_sub(header.submitted), |at| cx.since(at));
+        if still_for < WORDLESS_TIMEOUTS * cx.config.failure_timeout {
+            self.standstill.awaited = None;
+        } else if cx.now >= self.standstill.next_look {
+            self.standstill.next_look = cx.now + 2 * cx.config.heartbeat;
+            let is_running = self.state == JobState::Running;
+            self.standstill.awaited = Some(if is_running { self.awaited(cx, nodes, copies) } else { RESTART.into() });
         }
     }
 
-    /// The round that clients wait for. A rewound job gets no further, for them, until it has caught up.
-    pub fn next_new_round(&self) -> Round {
-        self.frontier.max(self.committed.len())
+    /// A rewound job gets no further, for its clients, until it has caught up.
+    fn reach(&self) -> (Round, u32) {
+        (self.committed.len(), if self.is_catching_up() { 0 } else { self.progress })
     }
 
     fn is_catching_up(&self) -> bool {
@@ -141,18 +141,6 @@ impl Job {
         }
         format!("{} to get round {round} and write it to disk", names(nodes, lagging))
     }
-}
-
-fn limit(cx: &Context) -> Duration {
-    TIMEOUTS * cx.config.failure_timeout
-}
-
-pub fn is_long_ago(cx: &Context, time: Duration) -> bool {
-    cx.wall.saturating_sub(time) > limit(cx)
-}
-
-pub fn reason(cx: &Context, awaited: &str) -> String {
-    format!("it has made no progress for {} s, and waits for {awaited}", limit(cx).as_secs())
 }
 
 fn names(nodes: &Nodes, mut places: Vec<Place>) -> String {

@@ -61,31 +61,43 @@ pub struct Indexed {
 /// Pages are numbered in a row, and each number is taken by whoever writes it first.
 #[derive(Clone, Debug, Default)]
 pub struct Page {
-    /// It stands for all pages before it too.
-    pub is_whole: bool,
+    /// For these shards it stands for all pages before it too.
+    pub whole_for: Range<Shard>,
     pub lines: Vec<Indexed>,
 }
 
 /// The lines are many, and so name no fields.
 #[derive(Serialize, Deserialize)]
 pub struct StoredPage {
+    /// Before disk format 8, a page was whole for all shards or for none.
     is_whole: bool,
+    #[serde(default)]
+    whole_for: Option<(Shard, Shard)>,
     lines: Bytes,
     checksum: u64,
 }
 
+impl StoredPage {
+    fn checksum(&self) -> u64 {
+        match self.whole_for {
+            None => hash64(&[&[self.is_whole.into()], &self.lines]),
+            Some(shards) => hash64(&[&[self.is_whole.into()], &encode(&shards), &self.lines]),
+        }
+    }
+}
+
 impl Page {
     pub fn encode(&self) -> Bytes {
-        let lines = encode(&self.lines);
-        let checksum = hash64(&[&[self.is_whole.into()], &lines]);
-        tagged::encode(&StoredPage { is_whole: self.is_whole, lines, checksum })
+        let whole_for = (!self.whole_for.is_empty()).then_some((self.whole_for.start, self.whole_for.end));
+        let page = StoredPage { is_whole: false, whole_for, lines: encode(&self.lines), checksum: 0 };
+        tagged::encode(&StoredPage { checksum: page.checksum(), ..page })
     }
 
     /// `None` if it is damaged.
     pub fn decode(bytes: &[u8]) -> Option<Page> {
-        let StoredPage { is_whole, lines, checksum } = tagged::decode(bytes)?;
-        let lines = decode(&lines).filter(|_| checksum == hash64(&[&[is_whole.into()], &lines]))?;
-        Some(Page { is_whole, lines })
+        let page = tagged::decode::<StoredPage>(bytes).filter(|page| page.checksum == page.checksum())?;
+        let (first, end) = page.whole_for.unwrap_or((0, if page.is_whole { Shard::MAX } else { 0 }));
+        Some(Page { whole_for: first..end, lines: decode(&page.lines)? })
     }
 }
 
@@ -171,4 +183,24 @@ pub fn results_folder(ledger: &Ledger) -> Option<String> {
 pub fn result_path(ledger: &Ledger, shard: Shard) -> Option<(String, ShardId)> {
     let sealed_as = RunId { job: keeper_of_results(ledger), attempt: 0 }.shard(shard);
     Some((format!("{}/{shard}", results_folder(ledger)?), sealed_as))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_page_of_an_earlier_release_is_whole_for_all_shards() {
+        #[derive(Serialize)]
+        struct Earlier {
+            is_whole: bool,
+            lines: Bytes,
+            checksum: u64,
+        }
+        for (is_whole, shards) in [(true, 0..Shard::MAX), (false, 0..0)] {
+            let lines = encode(&Vec::<Indexed>::new());
+            let page = Earlier { is_whole, checksum: hash64(&[&[is_whole.into()], &lines]), lines };
+            assert_eq!(Page::decode(&tagged::encode(&page)).map(|page| page.whole_for), Some(shards));
+        }
+    }
 }

@@ -74,11 +74,13 @@ pub fn audit_store(objects: &BTreeMap<String, Bytes>) -> Vec<Holding> {
             _ => {}
         }
     }
-    for (run, mut pages) in pages {
+    for (run, pages) in pages {
         let mut logs: BTreeMap<u32, LogCopy<Option<Span>>> = BTreeMap::new();
-        let first = pages.iter().rposition(|page| page.is_whole).unwrap_or(0);
-        for Indexed { shard, head, span } in pages.drain(first..).flat_map(|page| page.lines) {
-            logs.entry(shard).or_default().insert(run.shard(shard), head, span);
+        for page in pages {
+            logs.retain(|shard, _| !page.whole_for.contains(shard));
+            for Indexed { shard, head, span } in page.lines {
+                logs.entry(shard).or_default().insert(run.shard(shard), head, span);
+            }
         }
         for (shard, log) in logs {
             let is_there = |(head, span): &&(Head, Option<Span>)| {

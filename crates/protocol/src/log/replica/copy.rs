@@ -1,7 +1,5 @@
 //! What one node has on disk of one shard's log, or what the index has of it in the store.
 
-use std::collections::BTreeMap;
-
 use seamline_model::Round;
 
 use crate::job::entry::{Head, Kind};
@@ -61,8 +59,8 @@ impl Length for Option<Span> {
 
 #[derive(Clone, Default)]
 pub struct LogCopy<L = u64> {
-    /// Heads, and lengths or places. Only the first can be a folded entry.
-    entries: BTreeMap<Round, (Head, L)>,
+    /// Heads, and lengths or places, in the order of their rounds. Only the first can be a folded entry.
+    entries: Vec<(Head, L)>,
     /// The first round that is missing. `folded() <= next`.
     pub next: Round,
     /// The first round whose mark the leader may not have from us, if it has any.
@@ -80,6 +78,21 @@ pub fn key(of: ShardId, head: &Head) -> Key {
 }
 
 impl<L: Length> LogCopy<L> {
+    /// The place of the first entry of a round or a later one.
+    fn place_of(&self, round: Round) -> usize {
+        self.entries.partition_point(|(head, _)| head.round < round)
+    }
+
+    fn head_of(&self, round: Round) -> Option<&Head> {
+        self.entries.get(self.place_of(round)).map(|(head, _)| head).filter(|head| head.round == round)
+    }
+
+    /// About the memory that it takes, with the allocator's own for each mark.
+    pub fn memory_bytes(&self) -> u64 {
+        let mark = self.entries.last().map_or(0, |(head, _)| head.mark.partial_sums.len() + 64);
+        (self.entries.capacity() * size_of::<(Head, L)>() + self.entries.len() * mark) as u64
+    }
+
     fn has_room_for(&self, head: &Head) -> bool {
         match (self.state(), CopyState::of(head)) {
             (CopyState::Unfolded | CopyState::Folded(_), CopyState::Unfolded) => head.round >= self.folded(),
@@ -89,13 +102,13 @@ impl<L: Length> LogCopy<L> {
 
     /// Whether an entry would add anything.
     pub fn lacks(&self, head: &Head) -> bool {
-        let is_new = head.round >= self.next && self.entries.get(&head.round).is_none_or(|(known, _)| known != head);
+        let is_new = head.round >= self.next && self.head_of(head.round) != Some(head);
         self.has_room_for(head) && (head.kind.is_folded() || is_new)
     }
 
     /// All its entries, also those beyond a hole.
-    pub fn entries(&self) -> impl Iterator<Item = &(Head, L)> {
-        self.entries.values()
+    pub fn entries(&self) -> impl ExactSizeIterator<Item = &(Head, L)> {
+        self.entries.iter()
     }
 
     /// Adds an entry, and gives the keys that it makes unwanted.
@@ -107,17 +120,27 @@ impl<L: Length> LogCopy<L> {
         if head.kind.is_folded() {
             // Rounds that were run ahead of a job's end count for nothing.
             let is_last = head.kind == Kind::Results;
-            let replaced = self.entries.extract_if(.., |&round, _| round <= head.round || is_last);
-            unwanted.extend(replaced.map(|(_, (head, _))| key(of, &head)));
+            let replaced = self.entries.extract_if(.., |(other, _)| other.round <= head.round || is_last);
+            unwanted.extend(replaced.map(|(head, _)| key(of, &head)));
+            self.entries.shrink_to(self.entries.len() + 1);
             self.next = if is_last { head.round + 1 } else { self.next.max(head.round + 1) };
         } else if head.round < self.next {
-            return if self.entries.contains_key(&head.round) { Vec::new() } else { vec![key(of, &head)] };
+            return if self.head_of(head.round).is_some() { Vec::new() } else { vec![key(of, &head)] };
         }
-        self.entries.insert(head.round, (head, bytes));
+        let (place, is_known) = (self.place_of(head.round), self.head_of(head.round).is_some());
+        if is_known {
+            self.entries[place] = (head, bytes);
+        } else {
+            // The leader has one for each shard, and would otherwise keep up to twice what it needs.
+            if self.entries.len() == self.entries.capacity() {
+                self.entries.reserve_exact(self.entries.len() / 8 + 2);
+            }
+            self.entries.insert(place, (head, bytes));
+        }
         while let Some(round) = self.successor().filter(|_| !self.is_forked()).map(|head| head.round) {
             if let Some(quiet) = self.last_before(self.next).filter(|last| last.kind == Kind::Quiet).cloned() {
                 unwanted.push(key(of, &quiet));
-                self.entries.remove(&quiet.round);
+                self.entries.remove(self.place_of(quiet.round));
             }
             self.next = round + 1;
         }
@@ -126,12 +149,12 @@ impl<L: Length> LogCopy<L> {
     }
 
     fn last_before(&self, round: Round) -> Option<&Head> {
-        self.entries.range(..round).next_back().map(|(_, (head, _))| head)
+        self.entries[..self.place_of(round)].last().map(|(head, _)| head)
     }
 
     /// The entry for the first round that is missing, if it is here.
     fn successor(&self) -> Option<&Head> {
-        self.entries.range(self.next..).next().map(|(_, (head, _))| head).filter(|head| head.covers(self.next))
+        self.entries.get(self.place_of(self.next)).map(|(head, _)| head).filter(|head| head.covers(self.next))
     }
 
     /// Whether the next entry is here, but follows other records than these. Only a changed input can do that.
@@ -141,7 +164,7 @@ impl<L: Length> LogCopy<L> {
     }
 
     pub fn state(&self) -> CopyState {
-        self.entries.values().next().map_or(CopyState::Unfolded, |(first, _)| CopyState::of(first))
+        self.entries.first().map_or(CopyState::Unfolded, |(first, _)| CopyState::of(first))
     }
 
     /// The rounds before this one are in a folded entry.
@@ -154,7 +177,7 @@ impl<L: Length> LogCopy<L> {
 
     /// The unbroken log from a round on, beginning with the base if that round is in it.
     pub fn log(&self, from: Round) -> impl Iterator<Item = &(Head, L)> {
-        self.entries.range(from.min(self.next)..self.next).map(|(_, entry)| entry)
+        self.entries[self.place_of(from.min(self.next))..self.place_of(self.next)].iter()
     }
 
     /// The keys of the entries that are needed to know a round.
@@ -165,14 +188,12 @@ impl<L: Length> LogCopy<L> {
 
     /// Drops a damaged entry, and says whether it was part of the copy.
     pub fn lose(&mut self, of: ShardId, lost: Key) -> bool {
-        let Some((&round, (head, _))) = self.entries.iter().find(|(_, (head, _))| key(of, head) == lost) else {
-            return false;
-        };
-        if round < self.next {
+        let Some(place) = self.entries.iter().position(|(head, _)| key(of, head) == lost) else { return false };
+        let (head, _) = self.entries.remove(place);
+        if head.round < self.next {
             self.next = head.since;
         }
         self.reported = None;
-        self.entries.remove(&round);
         true
     }
 
@@ -219,7 +240,7 @@ impl<L: Length> LogCopy<L> {
             }
             last = Some(&head.mark);
         }
-        let bytes = self.entries.values().map(|(_, length)| length.length()).sum();
+        let bytes = self.entries.iter().map(|(_, length)| length.length()).sum();
         CopyReport { of, folded: self.folded(), next: self.next, bytes, from, marks, forked: self.is_forked() }
     }
 }

@@ -29,6 +29,9 @@ const ORDERS_AT_FIRST: usize = 8;
 const AVOIDED_TIMEOUTS: u32 = 15;
 const READERS_TRIED: usize = 3;
 
+/// Once an index takes one part in so many of the leader's memory, its logs are folded at every snapshot, however short they are.
+const INDEX_PART: u64 = 16;
+
 struct Order {
     node: Address,
     fold: (Round, Kind),
@@ -57,9 +60,13 @@ pub struct Folding {
     next_search: Duration,
 }
 
-fn fold_point(job: &Job, index: &Index, shard: Shard) -> Option<(Round, Kind)> {
+fn fold_point(cx: &Context, job: &Job, index: &Index, shard: Shard) -> Option<(Round, Kind)> {
     let (log, ledger) = (index.log(index.run.shard(shard))?, &job.committed);
-    let (round, kind) = log.fold_point(&job.plan()?, &job.standing(), ledger.has_ended().then(|| ledger.len()))?;
+    let mut plan = job.plan()?;
+    if index.memory_bytes > cx.config.profile.memory / INDEX_PART {
+        plan.replay_rounds = 1;
+    }
+    let (round, kind) = log.fold_point(&plan, &job.standing(), ledger.has_ended().then(|| ledger.len()))?;
     // While shards are lost, they may need the borders of any round.
     let may_fold = match kind {
         Kind::Base => job.stuck.is_none(),
@@ -129,7 +136,7 @@ impl Folding {
             if cx.since(*sent) < timeout / 2 {
                 return true;
             }
-            let is_wanted = fold_point(job, index, shard).is_some_and(|(_, wanted)| wanted == *kind);
+            let is_wanted = fold_point(cx, job, index, shard).is_some_and(|(_, wanted)| wanted == *kind);
             if is_wanted {
                 *sent = cx.now;
                 cx.send(node, Message::Fold(index.run.shard(shard), *round, *kind));
@@ -141,7 +148,7 @@ impl Folding {
             // The search takes a small part of the leader's time, however many shards there are.
             self.next_search = cx.now + (2 * cx.config.heartbeat).max(Duration::from_micros(500) * shards);
             let is_wanted =
-                |shard: &Shard| !self.ordered.contains_key(shard) && fold_point(job, index, *shard).is_some();
+                |shard: &Shard| !self.ordered.contains_key(shard) && fold_point(cx, job, index, *shard).is_some();
             self.queue = (0..shards).filter(is_wanted).map(|shard| (shard, 0)).collect();
             // Neighbouring shards have the same reader.
             self.queue.make_contiguous().sort_unstable_by_key(|(shard, _)| shard.reverse_bits());
@@ -156,7 +163,7 @@ impl Folding {
             let of = index.run.shard(shard);
             let mut readers = (failures..failures + READERS_TRIED).filter_map(|turn| nodes.view().reader(of, turn));
             let node = readers.find(|&node| !self.avoided.contains_key(node)).or(nodes.view().reader(of, failures));
-            if let Some((fold @ (round, kind), node)) = fold_point(job, index, shard).zip(node) {
+            if let Some((fold @ (round, kind), node)) = fold_point(cx, job, index, shard).zip(node) {
                 if self.ordered.values().filter(|order| order.node == *node).count() >= ORDERS_PER_NODE {
                     return self.queue.push_back((shard, failures));
                 }

@@ -1,15 +1,19 @@
 //! The index of one run's logs in the store: which entries there are, and where.
 //!
 //! It is a row of numbered pages. Each is created only if its number is free, and holds what runners have stored since
-//! the last. Now and then a page is *whole*, and the earlier ones can go. So a new leader reads a few objects, and asks no
-//! node. If a number turns out to be taken, by a deposed leader or by a write that seemed to fail, that page is read.
+//! the last. Now and then a page is *whole* for some *sections* of the shards, and once that has gone round them all, the earlier
+//! pages can go. So no page grows with the map, and a new leader reads them one after another and asks no node.
+//!
+//! If a number turns out to be taken, by a deposed leader or by a write that seemed to fail, that page is read.
 //! Whatever any leader has written is true, so the two are simply merged.
 //!
 //! The logs in memory have only what is in pages that the store has confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::job::objects::{Indexed, Pack, Page, Span, index_folder, packs_folder, page_name};
@@ -21,25 +25,32 @@ use crate::runtime::driver::{StoreOp, StoreReply};
 use crate::runtime::store::StoreOutcome;
 use crate::transport::message::CopyReport;
 
-/// A page is whole once the pages since the last whole one are so many, or are fewer and have half as many lines as that.
+/// All sections are written whole again once the pages since the last time are so many, or are fewer and have half as many lines.
 const PAGES_MAX: u64 = 256;
 const PAGES_MIN: u64 = 16;
+const SECTION_SHARDS: usize = 64;
+/// A page has at most so many new lines. It is whole for no further section once it has as many old ones.
+const LINES_MAX: usize = 1 << 14;
+/// So many pages are read ahead, or fewer if they would have more than so many bytes. Those of a large job may be full.
 const PAGES_READ_AT_ONCE: usize = 48;
+const BYTES_READ_AT_ONCE: usize = 16 << 20;
+const USUAL_LINE_BYTES: usize = 128;
 
 pub type StoredLog = LogCopy<Option<Span>>;
 
 enum Phase {
     Unlisted,
-    /// Pages are read from the newest back to a whole one, many at a time.
+    /// Pages are read from the oldest on, many at a time, and each is taken in once all before it have been.
     Reading {
-        unread: Vec<u64>,
-        pages: BTreeMap<u64, Page>,
+        unread: BTreeSet<u64>,
+        arrived: BTreeMap<u64, Option<Bytes>>,
+        largest_bytes: usize,
     },
     Idle,
-    /// The next page is on its way with these new lines, and may be whole.
+    /// The next page is on its way with these new lines, and is whole for these sections.
     Writing {
         lines: Vec<Indexed>,
-        is_whole: bool,
+        sections: Range<usize>,
     },
     /// The page that has taken its number is being read.
     Merging,
@@ -72,14 +83,19 @@ pub struct Index {
     changed: BTreeSet<Shard>,
     /// The lines that no page has, by shard, round and whether they are folded.
     unwritten: BTreeMap<(Shard, Round, bool), Indexed>,
-    /// `oldest_page <= last_whole_page <= next_page`
+    /// For each section, the first page that is needed. `oldest_page <= first_pages[section] <= next_page`
+    first_pages: Vec<u64>,
     oldest_page: u64,
-    last_whole_page: u64,
     next_page: u64,
-    lines_in_whole_page: usize,
+    /// The page and the number of lines with which all sections had last been written whole, and the lines added since.
+    last_renewal: (u64, usize),
     lines_since: usize,
-    /// The pages have a line that is no longer true, or the last whole one is not known to have all that is here.
-    needs_whole_page: bool,
+    /// The sections that pages are to take along whole, until that has gone round them all.
+    aged: BTreeSet<usize>,
+    /// Those that need such a page at once: the pages have a line that is no longer true, or may lack one that is here.
+    untrue: BTreeSet<usize>,
+    /// About the memory that the logs take.
+    pub memory_bytes: u64,
     /// A log has been folded since the packs were last looked through.
     may_have_idle_packs: bool,
     /// Folders, and objects in them that the pages no longer need.
@@ -103,12 +119,14 @@ impl Index {
             logs: vec![StoredLog::default(); shards as usize],
             changed: BTreeSet::new(),
             unwritten: BTreeMap::new(),
+            first_pages: vec![0; (shards as usize).div_ceil(SECTION_SHARDS)],
             oldest_page: 0,
-            last_whole_page: 0,
             next_page: 0,
-            lines_in_whole_page: 0,
+            last_renewal: (0, 0),
             lines_since: 0,
-            needs_whole_page: false,
+            aged: BTreeSet::new(),
+            untrue: BTreeSet::new(),
+            memory_bytes: 0,
             may_have_idle_packs: false,
             garbage: Vec::new(),
             results_folder,
@@ -170,14 +188,36 @@ impl Index {
         };
         let key = key(of, head);
         self.changed.insert(shard);
-        self.needs_whole_page = true;
-        self.logs[shard as usize].lose(of, key)
+        self.untrue.insert(shard as usize / SECTION_SHARDS);
+        self.edit(shard, |log| log.lose(of, key))
+    }
+
+    fn edit<T>(&mut self, shard: Shard, change: impl FnOnce(&mut StoredLog) -> T) -> T {
+        let log = &mut self.logs[shard as usize];
+        self.memory_bytes -= log.memory_bytes();
+        let outcome = change(log);
+        self.memory_bytes += log.memory_bytes();
+        outcome
+    }
+
+    fn shards_of(&self, sections: Range<usize>) -> Range<Shard> {
+        let first_shard = |section: usize| (section * SECTION_SHARDS).min(self.logs.len()) as Shard;
+        first_shard(sections.start)..first_shard(sections.end)
+    }
+
+    /// The sections that have any of some shards.
+    fn sections_of(&self, shards: &Range<Shard>) -> Range<usize> {
+        shards.start as usize / SECTION_SHARDS..(shards.end as usize).min(self.logs.len()).div_ceil(SECTION_SHARDS)
+    }
+
+    fn lines_of(&self, shards: Range<Shard>) -> usize {
+        shards.map(|shard| self.logs[shard as usize].entries().len()).sum()
     }
 
     /// Drops a log that contradicts what was saved.
     pub fn discard(&mut self, shard: Shard) {
-        self.logs[shard as usize] = StoredLog::default();
-        self.needs_whole_page = true;
+        self.edit(shard, std::mem::take);
+        self.untrue.insert(shard as usize / SECTION_SHARDS);
     }
 
     /// What the job has to know of the logs that have changed, given the number of saved rounds.
@@ -193,12 +233,14 @@ impl Index {
 
     pub fn due(&self) -> Option<Duration> {
         let has_work = match self.phase {
-            Phase::Unlisted => self.requests.is_empty(),
-            Phase::Idle => !self.unwritten.is_empty() || self.needs_whole_page,
-            Phase::Reading { .. } | Phase::Writing { .. } | Phase::Merging => false,
+            Phase::Unlisted | Phase::Reading { .. } => self.requests.is_empty(),
+            Phase::Idle => !self.unwritten.is_empty() || !self.untrue.is_empty(),
+            Phase::Writing { .. } | Phase::Merging => false,
         };
-        let gathered_at =
-            self.gathered_at.filter(|_| self.awaited_shards > 0 && !self.needs_whole_page).unwrap_or_default();
+        let gathered_at = self
+            .gathered_at
+            .filter(|_| self.awaited_shards > 0 && self.untrue.is_empty() && self.is_open())
+            .unwrap_or_default();
         has_work.then_some(self.resume_at.max(gathered_at))
     }
 
@@ -224,6 +266,7 @@ impl Index {
             return self.write_page(cx);
         }
         match self.results_folder.clone() {
+            _ if matches!(self.phase, Phase::Reading { .. }) => self.read_on(cx),
             Some(folder) => self.ask(cx, Request::ListResults, StoreOp::List(folder)),
             None => self.ask(cx, Request::ListPages, StoreOp::List(index_folder(self.run))),
         }
@@ -241,22 +284,39 @@ impl Index {
         self.ask(cx, Request::ReadPage(number), StoreOp::Get(self.page_path(number), None));
     }
 
+    /// The sections that the next page is to be whole for.
+    fn next_sections(&mut self) -> Range<usize> {
+        let (pages, lines) = (self.next_page - self.last_renewal.0, self.last_renewal.1);
+        if self.aged.is_empty() && (pages >= PAGES_MAX || (pages >= PAGES_MIN && 2 * self.lines_since >= lines)) {
+            self.aged.extend(0..self.first_pages.len());
+        }
+        let Some(&first) = self.untrue.first().or(self.aged.first()) else { return 0..0 };
+        let (mut end, mut lines) = (first, 0);
+        while end < self.first_pages.len() && lines < LINES_MAX {
+            lines += self.lines_of(self.shards_of(end..end + 1));
+            end += 1;
+        }
+        first..end
+    }
+
     fn write_page(&mut self, cx: &mut Context) {
-        self.gathered_at = None;
-        let mut lines: Vec<Indexed> = std::mem::take(&mut self.unwritten).into_values().collect();
+        let taken = std::iter::from_fn(|| self.unwritten.pop_first()).take(LINES_MAX);
+        let mut lines: Vec<Indexed> = taken.map(|(_, line)| line).collect();
+        self.gathered_at.take_if(|_| self.unwritten.is_empty());
         lines.retain(|line| self.lacks(line));
-        if lines.is_empty() && !self.needs_whole_page {
+        if lines.is_empty() && self.untrue.is_empty() {
             return;
         }
-        let pages = self.next_page - self.last_whole_page;
-        let is_long = pages >= PAGES_MAX || (pages >= PAGES_MIN && 2 * self.lines_since >= self.lines_in_whole_page);
-        let mut page = Page { is_whole: std::mem::take(&mut self.needs_whole_page) || is_long, lines: Vec::new() };
-        for (shard, log) in (0..).zip(&self.logs).filter(|_| page.is_whole) {
-            page.lines.extend(log.entries().map(|(head, span)| Indexed { shard, head: head.clone(), span: *span }));
+        let sections = self.next_sections();
+        self.untrue.retain(|section| !sections.contains(section));
+        let mut page = Page { whole_for: self.shards_of(sections.clone()), lines: Vec::new() };
+        for shard in page.whole_for.clone() {
+            let entries = self.logs[shard as usize].entries();
+            page.lines.extend(entries.map(|(head, span)| Indexed { shard, head: head.clone(), span: *span }));
         }
         page.lines.extend(lines.iter().cloned());
         self.ask(cx, Request::WritePage, StoreOp::Create(self.page_path(self.next_page), page.encode()));
-        self.phase = Phase::Writing { lines, is_whole: page.is_whole };
+        self.phase = Phase::Writing { lines, sections };
         // A store that answers at once would otherwise get a page for every report.
         self.resume_at = cx.now + cx.config.heartbeat / 50;
     }
@@ -267,7 +327,8 @@ impl Index {
                 self.lines_since += 1;
                 self.changed.insert(line.shard);
                 self.may_have_idle_packs |= line.head.kind.is_folded();
-                self.logs[line.shard as usize].insert(self.run.shard(line.shard), line.head, line.span);
+                let of = self.run.shard(line.shard);
+                self.edit(line.shard, |log| log.insert(of, line.head, line.span));
             }
         }
     }
@@ -286,63 +347,97 @@ impl Index {
                 let numbers: BTreeSet<u64> = names.iter().filter_map(|name| name.parse().ok()).collect();
                 self.oldest_page = numbers.first().copied().unwrap_or(0);
                 self.next_page = numbers.last().map_or(0, |last| last + 1);
-                self.phase = Phase::Reading { unread: numbers.into_iter().collect(), pages: BTreeMap::new() };
+                self.first_pages.fill(self.oldest_page);
+                let largest_bytes = USUAL_LINE_BYTES * self.logs.len().min(LINES_MAX);
+                self.phase = Phase::Reading { unread: numbers, arrived: BTreeMap::new(), largest_bytes };
             }
             (Request::ListPacks, Ok(StoreReply::Names(names))) => self.find_idle_packs(names),
             (Request::ListResults | Request::ListPages | Request::ListPacks, _) => {}
             (Request::ReadPage(number), _) => self.was_read(number, outcome),
             (Request::WritePage, _) => self.was_written(cx, outcome),
         }
-        if self.requests.is_empty() {
-            self.read_on(cx);
+        self.read_on(cx);
+        if self.is_open() {
+            self.count_awaited_shards();
         }
-        self.count_awaited_shards();
     }
 
-    /// Asks for the next pages, or opens the index if it has enough.
+    /// Takes in the pages whose turn has come, and asks for the next. Opens the index after the last.
     fn read_on(&mut self, cx: &mut Context) {
-        let Phase::Reading { unread, pages } = &mut self.phase else { return };
-        let whole = pages.iter().rfind(|(_, page)| page.is_whole).map(|(&number, _)| number);
-        if whole.is_none() && !unread.is_empty() {
-            let newest = unread.split_off(unread.len().saturating_sub(PAGES_READ_AT_ONCE));
-            return newest.into_iter().for_each(|number| self.read_page(cx, number));
+        while let Phase::Reading { unread, arrived, largest_bytes } = &mut self.phase {
+            let asked = self.requests.values().filter_map(|request| match request {
+                Request::ReadPage(number) => Some(number),
+                _ => None,
+            });
+            let first_lacking = asked.chain(unread.first()).min().copied();
+            let at_once = (BYTES_READ_AT_ONCE / *largest_bytes).min(PAGES_READ_AT_ONCE);
+            let may_ask = self.requests.is_empty() || self.requests.len() + arrived.len() < at_once;
+            if let Some(next) = arrived.first_entry().filter(|it| first_lacking.is_none_or(|first| *it.key() < first)) {
+                let (number, content) = next.remove_entry();
+                self.take_in(number, content.and_then(|bytes| Page::decode(&bytes)).unwrap_or_default());
+            } else if first_lacking.is_none() {
+                let oldest = self.first_pages.iter().copied().min().unwrap_or(0);
+                self.note_renewal(oldest);
+                // The last leader may have been in the middle of going round.
+                if self.first_pages.iter().any(|&page| page > oldest) {
+                    self.aged = (0..self.first_pages.len()).filter(|&it| self.first_pages[it] == oldest).collect();
+                }
+                self.phase = Phase::Idle;
+            } else if may_ask
+                && cx.now >= self.resume_at
+                && let Some(number) = unread.pop_first()
+            {
+                self.read_page(cx, number);
+            } else {
+                return;
+            }
         }
-        self.last_whole_page = whole.unwrap_or(self.oldest_page);
-        for page in pages.split_off(&self.last_whole_page).into_values() {
-            self.insert(page.lines);
+    }
+
+    fn take_in(&mut self, number: u64, page: Page) {
+        let sections = self.sections_of(&page.whole_for);
+        for shard in self.shards_of(sections.clone()) {
+            self.edit(shard, std::mem::take);
         }
-        self.lines_in_whole_page = std::mem::take(&mut self.lines_since);
-        self.phase = Phase::Idle;
+        sections.for_each(|section| self.first_pages[section] = number);
+        self.insert(page.lines);
+    }
+
+    fn note_renewal(&mut self, page: u64) {
+        (self.last_renewal, self.lines_since) = ((page, self.lines_of(0..self.logs.len() as Shard)), 0);
     }
 
     fn was_read(&mut self, number: u64, outcome: &StoreOutcome) {
-        let page = match outcome {
-            Ok(StoreReply::Data(bytes)) => Page::decode(bytes),
+        let content = match outcome {
+            Ok(StoreReply::Data(bytes)) => Some(bytes.clone()),
             _ => None,
         };
         match &mut self.phase {
             // An error says nothing of what a page holds, so the index is not used without it.
-            Phase::Reading { .. } if outcome.is_err() => {
-                self.requests.clear();
-                self.phase = Phase::Unlisted;
+            Phase::Reading { unread, .. } if outcome.is_err() => _ = unread.insert(number),
+            Phase::Reading { arrived, largest_bytes, .. } => {
+                *largest_bytes = content.as_ref().map_or(0, Bytes::len).max(*largest_bytes);
+                arrived.insert(number, content);
             }
-            Phase::Reading { pages, .. } => pages.extend(page.map(|page| (number, page))),
             // The next write is refused too, and the page is then read again.
             _ if outcome.is_err() => self.phase = Phase::Idle,
             _ => {
-                self.needs_whole_page |= page.as_ref().is_none_or(|page| page.is_whole);
-                self.insert(page.unwrap_or_default().lines);
+                // One that is damaged may have been whole for any shards.
+                let page = content.and_then(|bytes| Page::decode(&bytes));
+                let Page { whole_for, lines } = page.unwrap_or(Page { whole_for: 0..Shard::MAX, lines: Vec::new() });
+                self.untrue.extend(self.sections_of(&whole_for));
+                self.insert(lines);
                 (self.next_page, self.phase) = (number + 1, Phase::Idle);
             }
         }
     }
 
     fn was_written(&mut self, cx: &mut Context, outcome: &StoreOutcome) {
-        let Phase::Writing { lines, is_whole } = std::mem::replace(&mut self.phase, Phase::Idle) else {
+        let Phase::Writing { lines, sections } = std::mem::replace(&mut self.phase, Phase::Idle) else {
             unreachable!("one page is written at a time")
         };
         if *outcome != Ok(StoreReply::Done) {
-            self.needs_whole_page |= is_whole;
+            self.untrue.extend(sections);
             lines.into_iter().for_each(|line| self.add(line));
             if outcome.is_ok() {
                 self.phase = Phase::Merging;
@@ -351,12 +446,19 @@ impl Index {
             return;
         }
         self.insert(lines);
+        let number = self.next_page;
         self.next_page += 1;
-        if is_whole {
-            self.last_whole_page = self.next_page - 1;
-            let replaced = std::mem::replace(&mut self.oldest_page, self.last_whole_page)..self.last_whole_page;
-            self.garbage.push((index_folder(self.run), replaced.map(page_name).collect()));
-            (self.lines_in_whole_page, self.lines_since) = (self.logs.iter().map(|it| it.entries().count()).sum(), 0);
+        if sections.is_empty() {
+            return;
+        }
+        let has_gone_round = sections.len() == self.first_pages.len() || !self.aged.is_empty();
+        self.aged.retain(|section| !sections.contains(section));
+        self.first_pages[sections].fill(number);
+        let needed = self.first_pages.iter().copied().min().unwrap_or(number);
+        let replaced = std::mem::replace(&mut self.oldest_page, needed)..needed;
+        self.garbage.push((index_folder(self.run), replaced.map(page_name).collect()));
+        if has_gone_round && self.aged.is_empty() {
+            self.note_renewal(number);
             if std::mem::take(&mut self.may_have_idle_packs) {
                 self.ask(cx, Request::ListPacks, StoreOp::List(packs_folder(self.run)));
             }
@@ -375,5 +477,73 @@ impl Index {
         };
         let idle = names.iter().filter(|name| Pack::named(name).is_some_and(is_idle));
         self.garbage.push((packs_folder(self.run), idle.cloned().collect()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Config, JobId, Mode, Profile};
+    use crate::codec::mix;
+    use crate::job::entry::{Head, Kind, Mark};
+    use crate::runtime::driver::Output;
+
+    const RUN: RunId = RunId { job: JobId(1), attempt: 0 };
+    const SHARDS: Shard = 20_000;
+
+    /// Lets an index do all that it has to. One request in five fails, half of those after taking effect.
+    fn settle(cx: &mut Context, index: &mut Index, pages: &mut BTreeMap<String, Bytes>) {
+        while index.due().is_some() || !index.requests.is_empty() {
+            cx.now += Duration::from_secs(1);
+            index.flush(cx);
+            cx.store.flush(&cx.config, cx.now, &mut cx.outputs);
+            while let Some(Output::Store(number, op)) = cx.outputs.pop_back() {
+                let lot = mix(number, 1) % 10;
+                let reply = match op {
+                    StoreOp::Create(name, _) if pages.contains_key(&name) || lot == 0 => StoreReply::Exists,
+                    StoreOp::Create(name, page) => {
+                        pages.insert(name, page).map_or(StoreReply::Done, |_| unreachable!())
+                    }
+                    StoreOp::Get(name, _) => pages.get(&name).cloned().map_or(StoreReply::Missing, StoreReply::Data),
+                    _ => StoreReply::Names(pages.keys().filter_map(|it| Some(it.rsplit_once('/')?.1.into())).collect()),
+                };
+                let outcome = if lot < 2 { Err("it fails".into()) } else { Ok(reply) };
+                cx.store.done(&cx.config, cx.now, (number, outcome), 0, &mut cx.outputs);
+            }
+            while let Some((op, outcome)) = cx.store.outcomes.pop_front() {
+                index.store_done(cx, op, &outcome);
+            }
+        }
+        for (folder, names) in index.garbage.drain(..) {
+            names.iter().for_each(|name| _ = pages.remove(&format!("{folder}/{name}")));
+        }
+    }
+
+    /// FL5.
+    #[test]
+    fn no_page_grows_with_the_index_and_each_successor_finds_all_lines() {
+        let mut cx = Context::new(Config::new(Profile::default(), Mode::Cluster { replicas: 3 }, 1));
+        cx.store.id = Some(7);
+        let new_index = || Index::new(RUN, SHARDS, None, Duration::ZERO);
+        let span = |round| Span { pack: Pack::Entries { last_round: round, nonce: 0 }, offset: 0, length: 1 };
+        let lines = |index: &Index| Vec::from_iter(index.logs.iter().map(|log| (log.next, log.entries().len())));
+        let (mut index, mut pages) = (new_index(), BTreeMap::new());
+        for round in 0..16 {
+            for shard in 0..SHARDS {
+                let head = Head { since: round, round, kind: Kind::Plain, parent: 0, mark: Mark::default() };
+                index.add(Indexed { shard, head, span: Some(span(round)) });
+            }
+            settle(&mut cx, &mut index, &mut pages);
+            if round % 5 == 0 {
+                assert!(index.lose(1000 * round + 7, span(round)));
+                settle(&mut cx, &mut index, &mut pages);
+                let predecessor = std::mem::replace(&mut index, new_index());
+                settle(&mut cx, &mut index, &mut pages);
+                assert!(lines(&index) == lines(&predecessor), "in round {round}");
+            }
+        }
+        let most = pages.values().map(|page| Page::decode(page).unwrap().lines.len()).max();
+        assert!(most <= Some(2 * LINES_MAX + 16 * SECTION_SHARDS), "{most:?}");
+        assert!(!pages.contains_key(&index.page_path(0)) && index.logs[0].next == 16);
     }
 }

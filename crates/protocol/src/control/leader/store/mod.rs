@@ -178,6 +178,11 @@ impl StoredJobs {
         self.migration.store_done(cx, nodes, jobs, op, outcome);
     }
 
+    /// About the memory that the indexes take.
+    pub fn memory_bytes(&self) -> u64 {
+        self.jobs.values().map(|stored| stored.index.memory_bytes).sum()
+    }
+
     /// When an index next has a page to write.
     pub fn due(&self) -> Option<Duration> {
         self.stirred.iter().filter_map(|id| self.jobs.get(id)?.index.due()).min()

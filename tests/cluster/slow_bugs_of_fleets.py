@@ -174,7 +174,6 @@ def small_job_during_an_archiving(fleet, bucket, tmp_path, are_workers_replaced)
     assert it.cluster.unexplained_terms() - terms < 2, "the leaders could not reach the store"
 
 
-@pytest.mark.known_bug("FL4", fails_with="has not ended after")
 def test_archiving_under_a_rate_limit_leaves_the_cluster_at_work(fleet, bucket, tmp_path):
     small_job_during_an_archiving(fleet, bucket, tmp_path, are_workers_replaced=True)
 

@@ -15,6 +15,7 @@ pub mod decisions;
 pub mod driver;
 pub mod logs;
 pub mod mirror;
+mod openings;
 mod patience;
 pub mod programs;
 pub mod storage;

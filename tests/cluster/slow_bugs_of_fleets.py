@@ -252,6 +252,5 @@ def one_answer_of_the_input(fleet, bucket, tmp_path, trickles):
     assert status["state"] == "done", status.get("reason")
 
 
-@pytest.mark.known_bug("FL8", fails_with='status["state"] == "done"')
 def test_one_answer_that_trickles_does_not_hold_up_the_job(fleet, bucket, tmp_path):
     one_answer_of_the_input(fleet, bucket, tmp_path, trickles=True)

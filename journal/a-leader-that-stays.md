@@ -12,6 +12,8 @@ A leader makes way only for a node that has shown that it can do what the leader
 - **The input.** A leader that cannot open a job asks the other core nodes to try it, and hands over to one that can.
 - **A new leader waits up to 4 s for the workers that run long jobs.** It used to go on once half of the nodes had come and a second had passed. This was a lead from a review of the design, and it was real.
 
+A probe that was sent into an outage may hang long after its end, and its node then loses its shards to those that are back. So a second probe now goes beside one that has lasted 8 s. That was not measured by itself.
+
 ## What each gains
 These are single runs of the simulator (`crates/sim/src/staged/tenure.rs`).
 

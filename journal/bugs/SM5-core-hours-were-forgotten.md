@@ -14,7 +14,7 @@
 | The totals ride in the view | Everything, when all core nodes lose their power |
 | The leader saves them in the ledger within a round | A bounded part. Chosen |
 
-**The fix.** The leader commits a job's totals whenever the core time has grown by a thirty-second, and at most once a heartbeat. A round's totals go on from that checkpoint.
+**The fix.** The leader commits a job's totals whenever the core time has grown by a sixty-fourth, and at most once a heartbeat. It was a thirty-second at first, with which a leader that died just before a commit took over 6% of the time with it. A round's totals go on from that checkpoint.
 
 **The test.** The simulator's `outages::the_time_spent_under_earlier_leaders_is_counted`, with the leader's death and with a power cut.
 

@@ -83,6 +83,7 @@ pub struct Store {
     failed_at: Option<Duration>,
     /// `None` while a probe is under way.
     next_probe: Option<Duration>,
+    probe_began: Duration,
 }
 
 impl Store {
@@ -219,7 +220,11 @@ impl Store {
             self.fail(config, now, purpose, "it does not answer".into());
         }
         if self.id.is_none() || self.last_error().is_some() || self.is_suspected {
-            if self.next_probe.take_if(|due| *due <= now).is_some() {
+            // One that was sent into an outage may hang for long after its end, so another goes beside it.
+            let hangs =
+                self.id.is_some() && self.next_probe.is_none() && now > self.probe_began + 2 * config.failure_timeout;
+            if self.next_probe.take_if(|due| *due <= now).is_some() || (hangs && config.store.is_some()) {
+                self.probe_began = now;
                 self.writes.push_front((Purpose::ReadId, StoreOp::Get(ID.into(), None)));
             }
         } else {

@@ -8,7 +8,7 @@ use crate::job::spending::Spending;
 use crate::job::view::View;
 use crate::runtime::context::Context;
 
-const UNSAVED_PART: u32 = 32;
+const UNSAVED_PART: u32 = 64;
 
 impl Job {
     /// All that it has used, which the caller puts in the draft.

@@ -63,7 +63,8 @@ impl Run {
         if !plan.shares_rounds() {
             return line;
         }
-        let speed = self.speed(round).held_up_for(delays.of_all * threads);
+        // The leader converts times by the slowness of round 1. In another round a delay would pass for more work.
+        let speed = if round == 1 { self.speed(1).held_up_for(delays.of_all * threads) } else { self.speed(round) };
         let fetching = if round == 1 { speed } else { self.speed(1) };
         line.measured = speed.measured();
         line.slowness = (fetching.measured() >= MEASURED_AFTER * threads).then(|| {

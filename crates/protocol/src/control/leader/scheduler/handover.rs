@@ -43,6 +43,10 @@ const FORESIGHT: f64 = 2.0;
 const UNHEARD_PART: usize = 8;
 /// If the round waits for more than one node in so many, the cause is one that they share.
 const AWAITED_PART: usize = 4;
+/// A node cannot seal round 0 while its threads' first tiles wait for a cold link. So that round is waited for so many times as
+/// long. The first factor counts once one node in so many is running out of round 1 too, since until then the wait costs little.
+const FIRST_PATIENCE: [f64; 2] = [3.0, 15.0];
+const RUNNING_OUT_PART: usize = 8;
 /// A shard may be slow wherever it runs. So after each move that threw work away, it is waited for so many times as long.
 const PATIENCE_FACTOR: f64 = 8.0;
 /// A node that has held up a round is handed nothing for so many failure timeouts.
@@ -72,6 +76,8 @@ struct Party<'a> {
     end: Seconds,
     announced: Seconds,
     has_work: bool,
+    /// The time for all its tiles that wait, in any round.
+    ahead: Seconds,
     has_announced_all: bool,
     /// For how long it has measured its rate.
     measured: Seconds,
@@ -195,6 +201,7 @@ impl Handovers {
                 own_rate: threads / f64::from(slowness.at_home),
                 end: peer.frontier_work().as_secs_f64() / threads,
                 announced: line.announced.as_secs_f64() / threads,
+                ahead: peer.loads.get(&run).map_or(0.0, |load| load.work.as_secs_f64()) / threads,
                 has_work: !line.work.is_zero() || !line.begun.is_empty(),
                 has_announced_all: line.announced >= line.work.mul_f64(0.9),
                 measured: line.measured.as_secs_f64() / threads,
@@ -221,8 +228,10 @@ impl Handovers {
 
     /// Takes the shards that the round has waited for longer than another node would need for them.
     fn move_begun(&mut self, cx: &mut Context, pass: &mut Pass, waited: Seconds) {
-        // In round 0 every node is still opening the input.
-        let patience = cx.config.failure_timeout.as_secs_f64() * if pass.round == 0 { 3.0 } else { 1.0 };
+        let running_out = pass.parties.iter().filter(|party| !party.has_work && party.ahead < RUNNING_OUT).count();
+        let is_wait_cheap = running_out * RUNNING_OUT_PART < pass.parties.len();
+        let factor = if pass.round == 0 { FIRST_PATIENCE[usize::from(is_wait_cheap)] } else { 1.0 };
+        let patience = cx.config.failure_timeout.as_secs_f64() * factor;
         for giver in 0..pass.parties.len() {
             for lot in pass.parties[giver].begun.iter().rev() {
                 let (delay, restarts) = (lot.delay.as_secs_f64(), self.restarts.get(&lot.shards.start));

@@ -35,7 +35,7 @@ Later rounds took 19 and 28 s before, and 19 and 27 s after. We did not separate
 
 **With small shares there is no gain in bytes.** A drawn fleet has about 240 tiles with data for each machine. Two seeds that both builds pass read 1.69 and 1.73 times the input before, and 1.68 and 1.75 after, and round 1 took 2.0 and 1.2 s longer. Nearly all of that excess is rims.
 
-Of the drawn seeds 0 to 3, the old code never ends 0 and 2. Of 0 to 11, the new code ends all, and ten keep every demand. In 8 and 10 it fetched 0.6 of the input in vain. In seed 8 an outage strikes in the first seconds, so all nodes lose all their shards, and by reading such a node did not withdraw the tiles that it had announced.
+Of the drawn seeds 0 to 3, the old code never ends 0 and 2. Of 0 to 11, the new code ends all, and ten keep every demand. In 8 and 10 it fetched 0.6 of the input in vain. In seed 8 an outage strikes in the first seconds, so all nodes lose all their shards, and by reading such a node did not withdraw the tiles that it had announced. Of the fresh seeds 100 to 111, four fail in the same way, each with an outage, and one idles for 40 s. **That is open,** and the cause is not confirmed.
 
 ## On real machines the first version lost
 Sixteen machines with links of 56 to 373 MB/s ran eight nodes of one thread each, on 40 gigapixels. Each figure is one calm run. The new build also had other changes, among them deeper reading ahead.

@@ -9,10 +9,10 @@ _Grid = tuple[str | None, str | None, float | None]
 _Tracing = tuple[object, Sequence[float], int, float | None]
 
 __all__ = [
-    "Call", "Chunk", "Spares", "Cluster", "File", "Fleet", "Folder", "Loan", "NewFile", "Outline", "Pieces", "Places", "Reader", "__version__",
+    "Call", "Chunk", "Spares", "Cluster", "File", "Fleet", "Folder", "Loan", "Logs", "NewFile", "Outline", "Pieces", "Places", "Reader", "__version__",
     "arguments_of", "begin", "array_axes", "array_coding", "array_georeference", "band_places", "class_counts", "class_pixels", "classes", "covered_pixels", "crc32c", "create_credentials", "decompress", "georeference",
     "evaluate", "is_current", "main", "read_text", "run", "save_raster", "copy_with_sidecars", "read_legend", "written_dates",
-    "files_by_date", "find_classes", "is_one_image", "is_vector", "reading_in", "scene_to_draw",
+    "files_by_date", "find_classes", "is_one_image", "is_vector", "reading_in", "scene_to_draw", "speak_in_flags",
 ]
 __version__: str
 
@@ -139,6 +139,7 @@ class Chunk:
 class Logs:
     def __new__(cls, name: _Path, placeholder: str | None = None) -> Logs: ...
 
+@final
 class NewFile:
     def __new__(cls, path: _Path, answer: _Json | None = None, like: Reader | None = None, inputs: Sequence[_Path] = ..., overwrite: bool = False, began: Logs | None = None) -> NewFile: ...
     def write(self, content: bytes) -> None: ...

@@ -206,3 +206,10 @@ fn drawn_fleets_stay_in_balance() {
         Trial::drawn(seed).check_balance().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
+
+// known_bug("SM6")
+#[test]
+#[should_panic(expected = "too much was read twice")]
+fn a_fleet_fetches_little_in_vain_after_an_early_outage() {
+    Trial::drawn(8).check_balance().unwrap_or_else(|violation| panic!("{violation}"));
+}

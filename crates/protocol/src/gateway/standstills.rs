@@ -103,3 +103,82 @@ impl Standstills {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Claim, Config, Lease, Mode, Profile, Publication};
+
+    const START: Duration = Duration::from_secs(1000);
+
+    /// A job whose last round was saved at the start.
+    fn publishing(percent: u8) -> JobStatus {
+        JobStatus {
+            job: JobId(1),
+            claim: Claim::default(),
+            sharing: Default::default(),
+            title: String::new(),
+            description: Default::default(),
+            state: JobState::Done(String::new()),
+            waits_for: None,
+            saved_round: 3,
+            report: None,
+            progress: 0.0,
+            recomputing: None,
+            confirmed: true,
+            recovered_at: None,
+            twin_of: None,
+            tiles: 1,
+            shards: 1,
+            submitted: START,
+            elapsed: Duration::ZERO,
+            lasted: None,
+            age: Duration::ZERO,
+            wire_bytes: 0,
+            core_time: Duration::ZERO,
+            requests: Default::default(),
+            output: Some((Default::default(), Publication::Pending(percent))),
+        }
+    }
+
+    /// Whether a node that starts in some second gives a reason, in that second and in each of the next 90.
+    fn reasons(first: u32, percent: impl Fn(u32) -> u8, attempt: impl Fn(u32) -> Option<u32>) -> Vec<bool> {
+        let mut cx = Context::new(Config::new(Profile::default(), Mode::Cluster { replicas: 3 }, 1));
+        let (mut world, mut standstills) = (World::default(), Standstills::default());
+        let has_reason = |second: u32| {
+            let mut status = publishing(percent(second));
+            cx.set_clock(START + Duration::from_secs(second.into()));
+            world.view.leases.clear();
+            if let Some(attempt) = attempt(second) {
+                let lease = Lease { holder: format!("node{attempt}").as_str().into(), attempt, ..Lease::default() };
+                world.view.leases.insert(status.job, lease);
+            }
+            standstills.forget_ended_jobs(&world);
+            standstills.explain(&cx, &world, None, &mut status);
+            status.waits_for.is_some()
+        };
+        (first..=first + 90).map(has_reason).collect()
+    }
+
+    /// U8. The percent rises only in second 45.
+    #[test]
+    fn only_a_step_that_clients_see_restarts_the_clock_of_a_publication() {
+        let percent = |second| if second < 45 { 40 } else { 41 };
+        let with_one_holder = reasons(0, percent, |_| Some(0));
+        for since_a_step in with_one_holder.chunks_exact(45) {
+            assert!(!since_a_step[..20].contains(&true) && !since_a_step[30..].contains(&false), "{since_a_step:?}");
+        }
+        for turn in 1..60 {
+            assert_eq!(reasons(0, percent, |second| Some(second / turn)), with_one_holder, "passed on after {turn} s");
+            let lost_and_granted_anew = |second| (!(turn..turn + 5).contains(&second)).then_some(0);
+            assert_eq!(reasons(0, percent, lost_and_granted_anew), with_one_holder, "lost after {turn} s");
+        }
+    }
+
+    /// As after a power cut of all nodes, when a publication may have stood still for any time.
+    #[test]
+    fn a_publication_whose_clock_was_lost_with_its_lease_has_a_reason_until_its_next_step() {
+        let reasons = reasons(30, |second| if second < 40 { 40 } else { 41 }, |second| (second > 32).then_some(0));
+        assert_eq!(reasons[..20], [[true; 10], [false; 10]].concat());
+    }
+}

@@ -1,5 +1,6 @@
 """A map that is unshared while somebody else's job reads it."""
 
+import threading
 from pathlib import Path
 
 import pytest
@@ -25,27 +26,34 @@ def finish(cluster, token, request):
 
 def a_map_that_ada_shares(folders, side):
     root = new_folder("root")
-    cluster = folders().up(*SMALL, "--allow-write", root, roots=[])
+    cluster = folders().up(*SMALL, "--store", "s3://bucket/cluster", "--allow-write", root, roots=[])
     ada, bob = users.add(cluster, "ada"), users.add(cluster, "bob")
     scores, out = rasters.write(root / "scores.tif", rasters.speckled(1, side, side, 3, 16)[1]), root / "map.tif"
     request = {"goal": "marginals", "model": str(scores), "reading": {"scores": "logits"}, "output": {"path": str(out)}}
     return cluster, finish(cluster, ada, request | {"share": ["*"]}), out, bob
 
 
-def has_published_confidence(folders, is_withdrawn):
+def test_a_detached_job_publishes_no_confidence_after_unshare(bucket, folders):
+    """The store takes none of the job's rounds until the map is unshared, so the job cannot end before that."""
     cluster, adas, out, bob = a_map_that_ada_shares(folders, 256)
     Path("token").write_text(bob)
-    long = "--tile", 16, "--tolerance", 0, "--max-rounds", 400, "--patience", 400, "--smoothing", 9
+    is_held, is_unshared = threading.Event(), threading.Event()
+
+    def hold_rounds(request):
+        if request.command == "PUT" and "/logs/" in request.key and adas not in request.key:
+            is_held.set()
+            is_unshared.wait()
+
+    bucket.meddle = hold_rounds
+    solving = "--scores", "probabilities", "--tile", 16, "--max-rounds", 3, "--smoothing", 9
     outputs = "-o", out.with_name("labels.tif"), "--confidence", (sure := out.with_name("sure.tif"))
     login = "--cluster", cluster.folder, "--token-file", "token"
-    bobs = rig.succeed("label", out, "--scores", "probabilities", *long, *outputs, "--detach", *login).strip()
-    if is_withdrawn:
-        assert users.ask(cluster.addresses()[0], cluster.token(), "GET", f"jobs/{adas}")[0] == 200
+    try:
+        bobs = rig.succeed("label", out, *solving, *outputs, "--detach", *login).strip()
+        assert is_held.wait(rig.HANG_SECONDS)
         cluster.ask("unshare", adas)
-        assert users.state(cluster, bobs) in ("queued", "running"), "the job has ended too soon for this test"
+        assert users.state(cluster, bobs) in ("queued", "running", "paused")
+    finally:
+        is_unshared.set()
     rig.until(lambda: users.state(cluster, bobs) in ("done", "failed"), "the job's end")
-    return sure.exists()
-
-
-def test_a_detached_job_publishes_no_confidence_after_unshare(folders):
-    assert not has_published_confidence(folders, is_withdrawn=True)
+    assert not sure.exists() and "not shared" in str(cluster.status(bobs))

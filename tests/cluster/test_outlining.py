@@ -118,7 +118,11 @@ def test_nodes_that_fail_in_the_middle_change_no_byte(bucket, folders, fault, co
 
 
 def test_the_squares_of_a_node_that_creeps_are_outlined_by_another(bucket, folders, monkeypatch):
-    """The slow node gets an answer every three seconds, and would need a quarter of an hour for a square."""
+    """The slow node gets an answer every three seconds, and would need a quarter of an hour for a square.
+
+    The others may idle for twenty of those answers, and for one more for each during which they have read. A square is
+    overdue by the time that the others take, so a loaded machine stretches both counts alike.
+    """
     zarr.create_array("map.zarr", data=codes_of(4), chunks=(5, 5), fill_value=255, zarr_format=2)
     bucket.upload(Path("map.zarr").absolute())
     cluster = folders().up("--nodes", 3, "--threads", 1, roots=["s3://bucket"])
@@ -130,15 +134,26 @@ def test_the_squares_of_a_node_that_creeps_are_outlined_by_another(bucket, folde
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", bucket.env["AWS_ACCESS_KEY_ID"])
     rig.until(lambda: all(node["up"] for node in cluster.ask("nodes")), "all nodes")
 
+    read_by_others, were_idle = [], []
+
     def meddle(request):
-        if "Credential=slow/" in request.headers["Authorization"] and re.search(r"/\d+\.\d+$", request.key):
-            with turn:
-                slowed.append(request.key)
-                is_over.wait(3)
+        if not re.search(r"/\d+\.\d+$", request.key):
+            return
+        if "Credential=slow/" not in request.headers["Authorization"]:
+            return read_by_others.append(request.key)
+        with turn:
+            slowed.append(request.key)
+            before = len(read_by_others)
+            if not is_over.wait(3):
+                were_idle.append(len(read_by_others) == before)
+            if were_idle.count(True) >= 20 + were_idle.count(False):
+                is_over.set()
 
     bucket.meddle = meddle
     try:
-        assert outlined("s3://bucket/map.zarr", cluster=cluster.folder) == alone and 0 < len(slowed) < 30
+        assert outlined("s3://bucket/map.zarr", cluster=cluster.folder) == alone
+        assert not is_over.is_set(), "the others have waited for the slow node"
+        assert slowed and set(slowed) <= set(read_by_others)
     finally:
         is_over.set()
 

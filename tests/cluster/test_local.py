@@ -125,22 +125,7 @@ def test_bad_usage_is_named(tmp_path, arguments, complaint):
     assert process.returncode == 2 and complaint in process.stderr, process.stderr
 
 
-@pytest.fixture
-def share_of_a_crowd():
-    """Linux may share the cores evenly between sessions, and every other test's node has one of its own.
-
-    Beside hundreds of those, a whole crowd would have a tenth of a core. So ours weighs as much as 28, where that is allowed.
-    """
-    group = Path("/proc/self/autogroup")
-    with contextlib.ExitStack() as stack:
-        with contextlib.suppress(FileNotFoundError, PermissionError):
-            before = group.read_text().rpartition(" ")[2]
-            group.write_text("-15")
-            stack.callback(group.write_text, before)
-        yield
-
-
-def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(share_of_a_crowd, up):
+def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(larger_share, up):
     cluster = up(33, "--memory", "512MiB")
     assert all(os.getpgid(pid) == pid for pid in cluster.pids.values())
     assert len(set(map(os.getsid, cluster.pids.values()))) == 1

@@ -260,7 +260,7 @@ fn is_caught(bug: Bug, promise: Promise, first: u64) {
 }
 
 /// Every search tries these first. Each has caught a bug that only one seed in thousands catches.
-const RARE_CATCHES: &[u64] = &[212, 310, 631, 971, 2_728, 7_295, 8_284, 12_122, 16_014, 8_000_000_416];
+const RARE_CATCHES: &[u64] = &[212, 310, 631, 971, 2_728, 7_295, 7_832, 8_284, 12_122, 16_014, 8_000_000_416];
 
 /// Some seed after the `first` that passes without the bug must break this promise with it.
 fn tampering_is_caught(tamper: Tamper, promise: Promise, first: u64) {

@@ -6,6 +6,7 @@ import select
 import shutil
 import signal
 import subprocess
+import threading
 import time
 
 import pytest
@@ -571,13 +572,15 @@ def test_checks_whose_clients_have_gone_keep_nobody_out(up):
 def test_jobs_whose_server_hangs_keep_no_other_from_starting(folders, tmp_path):
     """S14. The server answers while a job is submitted, and then falls silent about that job's file."""
     stuck_jobs, asked, answered_max = 8, [], [10**9]
+    accepted = {f"/{number}.tif": threading.Event() for number in range(stuck_jobs)}
     (tmp_path / "site").mkdir()
     for number in range(stuck_jobs + 1):
         rasters.write(tmp_path / f"site/{number}.tif", rasters.speckled(1, 64, 64)[1])
 
     def mischief(_, path):
         asked.append(path)
-        return "hang" if asked.count(path) > answered_max[0] and path.endswith(".tif") else None
+        # A submission may repeat a slow request. If it does not end without this answer, the request was still its own.
+        return "hang" if asked.count(path) > answered_max[0] and path in accepted and accepted[path].wait(3) else None
 
     with stores.web(tmp_path / "site") as port, stores.serving(stores.Proxy(port, mischief)) as front:
         cluster = folders().up("--nodes", 3, "--threads", 1, roots=[f"http://127.0.0.1:{front}"])
@@ -586,6 +589,7 @@ def test_jobs_whose_server_hangs_keep_no_other_from_starting(folders, tmp_path):
         answered_max[0] = asked.count(f"/{stuck_jobs}.tif")
         for number in range(stuck_jobs):
             users.submit(cluster, cluster.token(), request(number))
+            accepted[f"/{number}.tif"].set()
         rig.until(lambda: asked.count("/1.tif") > answered_max[0], "the server to hang")
         has_ended = users.small_job_ends(cluster, cluster.token(), 45)
         cluster.kill(*cluster.pids)

@@ -5,7 +5,6 @@ import os
 import pickle
 import shutil
 from dataclasses import dataclass
-from pathlib import Path
 
 import pytest
 
@@ -82,22 +81,7 @@ def up(folders):
 
 
 @pytest.fixture
-def larger_share():
-    """Linux may share the cores evenly between sessions, and nearly every test's node has one of its own.
-
-    Beside hundreds of those, a relay or a whole crowd in our session would starve. So it weighs as much as 28, where that is allowed.
-    """
-    group = Path("/proc/self/autogroup")
-    with contextlib.ExitStack() as stack:
-        with contextlib.suppress(FileNotFoundError, PermissionError):
-            before = group.read_text().rpartition(" ")[2]
-            group.write_text("-15")
-            stack.callback(group.write_text, before)
-        yield
-
-
-@pytest.fixture
-def relayed(larger_share, folders):
+def relayed(folders):
     """Starts a cluster whose network can be cut: one node for each letter, which names its machine."""
     return lambda machines, **options: folders(network.Relayed).up(machines, **options)
 

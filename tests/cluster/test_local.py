@@ -125,7 +125,7 @@ def test_bad_usage_is_named(tmp_path, arguments, complaint):
     assert process.returncode == 2 and complaint in process.stderr, process.stderr
 
 
-def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(larger_share, up):
+def test_a_crowd_shares_one_session_so_that_its_solvers_give_way(up):
     cluster = up(33, "--memory", "512MiB")
     assert all(os.getpgid(pid) == pid for pid in cluster.pids.values())
     assert len(set(map(os.getsid, cluster.pids.values()))) == 1
